@@ -200,7 +200,9 @@ public final class SimulatedSwitch {
         .filter(connection -> connection.role != Role.SLAVE)
         .forEach(connection ->
             connection.sendReply(
-                0, new SwitchMessage.RuleRemoved(rule.match(), rule.createdRevision())));
+                0,
+                new SwitchMessage.RuleRemoved(
+                    rule.getKey(), rule.cookie(), SwitchMessage.RuleRemoved.Reason.DELETE)));
   }
 
   private record Frame(int xid, ControllerMessage message) {}
@@ -303,7 +305,7 @@ public final class SimulatedSwitch {
         case ControllerMessage.Request request -> answerRequest(frame.xid(), request);
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
-        case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.EchoReply _, ControllerMessage.PacketOut _ -> {}
         case ControllerMessage.WriteMarker _ when role == Role.SLAVE ->
             sendReply(frame.xid(), IS_SLAVE);
         case ControllerMessage.WriteMarker write -> marker = write.marker();
@@ -361,10 +363,9 @@ public final class SimulatedSwitch {
 
     private void sendRules(int xid, Predicate<FlowRule> filter) {
       for (FlowRule rule : tables.listRules().stream().filter(filter).toList()) {
-        sendReply(
-            xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), List.of(), false));
+        sendReply(xid, new SwitchMessage.Rules(List.of(rule), false));
       }
-      sendReply(xid, new SwitchMessage.Rules(List.of(), List.of(), List.of(), List.of(), true));
+      sendReply(xid, new SwitchMessage.Rules(List.of(), true));
     }
 
     private void changeRole(int xid, RoleRequest request) {
@@ -396,7 +397,7 @@ public final class SimulatedSwitch {
         case DISABLE_SLAVE_PORT_STATUS -> reportsPortsAsSlave = false;
         case ENABLE_SLAVE_PORT_STATUS -> reportsPortsAsSlave = true;
         case DESCRIPTION -> sendReply(xid, new SwitchMessage.Description(Dialect.STANDARD));
-        case FEATURES -> sendReply(xid, new SwitchMessage.Features(index + 1, 0));
+        case FEATURES -> sendReply(xid, new SwitchMessage.Features(index + 1, 0, 254));
         case BARRIER -> sendReply(xid, SwitchMessage.Signal.BARRIER_REPLY);
         case ECHO -> sendReply(xid, SwitchMessage.Signal.ECHO_REPLY);
         case PORTS -> {

@@ -9,10 +9,8 @@ import java.util.function.Consumer;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -76,7 +74,7 @@ public final class SwitchTables {
         }
         rules.put(rule.match(), rule);
       }
-      case DeleteRule(FlowMatch match) -> removeRule(match, onRemoved);
+      case DeleteRule delete -> removeRule(delete.key().match(), onRemoved);
       case AddMeter(int meterId, long rateKbps, long burstKilobits) -> {
         if (meters.putIfAbsent(meterId, new SwitchMessage.Meter(meterId, rateKbps, burstKilobits))
             != null) {
@@ -95,9 +93,7 @@ public final class SwitchTables {
             .filter(rule -> rule.meterId() == meterId)
             .forEach(rule -> removeRule(rule.match(), onRemoved));
       }
-      case ControllerMessage.AddMplsDropRule _ ->
-          throw new AssertionError("a switch without foreign rules needs no MPLS drop rule");
-      case DeleteLegacyRule _, DeleteUnrecognizedRule _, ControllerMessage.DeleteMplsDropRule _ -> {
+      case ControllerMessage.DeleteForeignRule _ -> {
         // The tables hold no such rule, and deleting an absent rule succeeds.
       }
     }

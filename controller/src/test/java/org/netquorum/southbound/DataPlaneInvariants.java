@@ -64,7 +64,7 @@ public final class DataPlaneInvariants {
               .filter(rule -> rule.meterId() == modify.meterId())
               .forEach(rule -> checkIngress(fake, rule));
       case AddRule(FlowRule rule) -> checkHopChange(rule.match(), command);
-      case DeleteRule(FlowMatch match) -> checkHopChange(match, command);
+      case DeleteRule delete -> checkHopChange(delete.key().match(), command);
       case DeleteMeter(int meterId) ->
           require(!fake.foreignMeterIds.contains(meterId), "NoValidRuleRemoved", command);
       default -> {}

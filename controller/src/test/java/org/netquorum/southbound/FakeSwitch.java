@@ -17,17 +17,17 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.Instruction;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.RulePage;
 import org.netquorum.southbound.openflow.SwitchConnection;
@@ -35,6 +35,7 @@ import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+import org.netquorum.southbound.openflow.TestRules;
 
 /**
  * A switch with the role behaviour of Open vSwitch. It executes the commands between two barriers
@@ -52,7 +53,7 @@ public final class FakeSwitch {
   final Map<Integer, Long> meterRates = new TreeMap<>();
   final Map<Integer, Long> meterBursts = new TreeMap<>();
   final List<Integer> foreignMeterIds = new ArrayList<>();
-  final List<ForeignRule> foreignRules = new ArrayList<>();
+  final List<FlowRule> foreignRules = new ArrayList<>();
   final Set<Integer> mplsDropPriorities = new TreeSet<>();
   final Map<Integer, Boolean> upByPort = new TreeMap<>();
   public final List<Command> executed = new ArrayList<>();
@@ -124,10 +125,10 @@ public final class FakeSwitch {
     List.copyOf(connections).forEach(Connection::close);
     meterBursts.clear();
     rules.values().removeIf(FlowRule::isDropRule);
-    rules.replaceAll((_, rule) -> rule.withFormat(FlowRule.Format.LEGACY_ACTIONS));
+    rules.replaceAll((_, rule) -> TestRules.toLegacyRule(rule));
     for (FlowMatch match : List.copyOf(rules.keySet())) {
       if (!match.isMpls()) {
-        legacyRules.put(match, rules.remove(match).withFormat(FlowRule.Format.LEGACY_PRIORITY));
+        legacyRules.put(match, rules.remove(match));
       }
     }
   }
@@ -143,11 +144,7 @@ public final class FakeSwitch {
               && Integer.numberOfLeadingZeros(match.destinationAddress() ^ destinationAddress)
                   >= match.destinationPrefixLength();
         })
-        .max(
-            Comparator.comparingInt(rule ->
-                rule.format() == FlowRule.Format.LEGACY_PRIORITY
-                    ? rule.match().getLegacyPriority()
-                    : rule.match().getPriority()))
+        .max(Comparator.comparingInt(FlowRule::priority))
         .orElse(null);
   }
 
@@ -155,21 +152,23 @@ public final class FakeSwitch {
     return Stream.concat(rules.values().stream(), legacyRules.values().stream()).toList();
   }
 
-  private List<ForeignRule> listForeignRules() {
+  private List<FlowRule> listForeignRules() {
     return Stream.concat(
             foreignRules.stream(),
             foreignMeterIds.stream()
-                .map(meterId -> new ForeignRule(1, 0, 0, meterId, List.of(), false)))
+                .map(meterId ->
+                    TestRules.createForeignRule(1, 0, 0, FlowMatch.ANY)
+                        .withInstructions(List.of(new Instruction.Meter(meterId)))))
         .toList();
   }
 
-  private List<ForeignRule> selectForeignRules(RulePage page) {
-    return foreignRules.stream().filter(rule -> page.containsCookie(rule.cookie())).toList();
+  private List<FlowRule> selectForeignRules(RulePage page) {
+    return listForeignRules().stream().filter(rule -> page.containsCookie(rule.cookie())).toList();
   }
 
   /** Those rules have the cookie of revision 0. */
   private List<Integer> selectMplsDropPriorities(RulePage page) {
-    return page.containsRule(FlowRule.createDropRule(FlowMatch.ofLabel(0, 0), 0))
+    return page.containsRule(Pipeline.createDropRule(FlowMatch.ofLabel(0, 0), 0))
         ? List.copyOf(mplsDropPriorities)
         : List.of();
   }
@@ -182,7 +181,12 @@ public final class FakeSwitch {
               connections.stream()
                   .filter(c -> c.role != Role.SLAVE)
                   .forEach(c ->
-                      c.reply(0, new SwitchMessage.RuleRemoved(match, removed.createdRevision())));
+                      c.reply(
+                          0,
+                          new SwitchMessage.RuleRemoved(
+                              removed.getKey(),
+                              removed.cookie(),
+                              SwitchMessage.RuleRemoved.Reason.DELETE)));
       if (removalDelayNanos == 0) {
         report.run();
       } else {
@@ -218,15 +222,20 @@ public final class FakeSwitch {
       return refusalError;
     }
     switch (command) {
+      case AddRule(FlowRule rule) when Pipeline.isMplsDropRule(rule) ->
+          mplsDropPriorities.add(rule.priority());
       case AddRule(FlowRule rule) -> {
         if (rule.meterId() != 0 && !meterRates.containsKey(rule.meterId())) {
           return new ErrorReply(12, 2);
         }
-        (rule.format() == FlowRule.Format.LEGACY_PRIORITY ? legacyRules : rules)
+        (rule.priority() != rule.match().getPriority() ? legacyRules : rules)
             .put(rule.match(), rule);
       }
-      case DeleteRule(FlowMatch match) -> removeRule(match);
-      case DeleteLegacyRule(FlowMatch match) -> legacyRules.remove(match);
+      case DeleteRule(FlowKey key) when key.match().equals(FlowMatch.ANY_MPLS) ->
+          mplsDropPriorities.remove(key.priority());
+      case DeleteRule(FlowKey key) when key.priority() != key.match().getPriority() ->
+          legacyRules.remove(key.match());
+      case DeleteRule(FlowKey key) -> removeRule(key.match());
       case AddMeter(int meterId, long rateKbps, long burstKilobits) -> {
         if (meterRates.putIfAbsent(meterId, rateKbps) != null) {
           return new ErrorReply(12, 1);
@@ -245,10 +254,8 @@ public final class FakeSwitch {
         legacyRules.values().removeIf(rule -> rule.meterId() == meterId);
         rules.values().removeIf(rule -> rule.meterId() == meterId);
       }
-      case DeleteUnrecognizedRule _ -> {}
-      case ControllerMessage.AddMplsDropRule(int priority) -> mplsDropPriorities.add(priority);
-      case ControllerMessage.DeleteMplsDropRule(int priority) ->
-          mplsDropPriorities.remove(priority);
+      case ControllerMessage.DeleteForeignRule delete ->
+          foreignRules.removeIf(rule -> rule.getKey().equals(delete.key()));
     }
     executed.add(command);
     commandListener.run();
@@ -331,7 +338,7 @@ public final class FakeSwitch {
       switch (message) {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
-        case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.EchoReply _, ControllerMessage.PacketOut _ -> {}
         case ControllerMessage.WriteMarker write -> {
           if (role == Role.SLAVE) {
             reply(xid, new ErrorReply(1, 10));
@@ -405,16 +412,19 @@ public final class FakeSwitch {
     }
 
     private void replyWithRules(
-        int xid,
-        Predicate<FlowRule> filter,
-        List<ForeignRule> foreign,
-        List<Integer> dropPriorities) {
+        int xid, Predicate<FlowRule> filter, List<FlowRule> foreign, List<Integer> dropPriorities) {
       List<FlowRule> listed = listRules().stream().filter(filter).toList();
       maxListedCount = Math.max(maxListedCount, listed.size() + foreign.size());
       for (FlowRule rule : listed) {
-        reply(xid, new SwitchMessage.Rules(List.of(rule), List.of(), List.of(), List.of(), false));
+        reply(xid, new SwitchMessage.Rules(List.of(rule), false));
       }
-      reply(xid, new SwitchMessage.Rules(List.of(), List.of(), foreign, dropPriorities, true));
+      reply(
+          xid,
+          new SwitchMessage.Rules(
+              Stream.concat(
+                      foreign.stream(), dropPriorities.stream().map(Pipeline::createMplsDropRule))
+                  .toList(),
+              true));
     }
 
     private void replyWithMeters(int xid, Predicate<Integer> filter) {
@@ -437,7 +447,7 @@ public final class FakeSwitch {
             mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
         case DESCRIPTION ->
             reply(xid, refusesDescription ? refusalError : new SwitchMessage.Description(dialect));
-        case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0));
+        case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0, 254));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {
           echoCount++;
@@ -485,7 +495,7 @@ public final class FakeSwitch {
             reply(
                 xid,
                 new SwitchMessage.RuleCount(
-                    listRules().size() + mplsDropPriorities.size() + foreignRules.size()));
+                    listRules().size() + mplsDropPriorities.size() + listForeignRules().size()));
         case OWN_RULE_COUNT ->
             reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size()));
         case GROUPS -> reply(xid, new SwitchMessage.GroupBucketCount((int) marker));

@@ -18,6 +18,7 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TestRules;
 
 class InstallationTest {
   private static final TrafficMatch MATCH = new TrafficMatch(9, 7, 0, 0, 0x0a010000, 16, 10);
@@ -65,7 +66,8 @@ class InstallationTest {
     awaitConvergence();
     source.meterRates.put(5, 7000L);
     source.meterRates.put(5000, 7000L);
-    source.rules.replaceAll((match, rule) -> new FlowRule(match, rule.createdRevision(), 5, 0, 0));
+    source.rules.replaceAll(
+        (match, rule) -> TestRules.createRule(match, rule.createdRevision(), 5, 0, 0));
     fixture.assignOwner(0, 2);
     fixture.events.runFor(5000);
     assertEquals(7000L, source.meterRates.remove(5));
@@ -295,8 +297,8 @@ class InstallationTest {
   private void addSurplusRulesAndMeters() {
     FlowMatch orphanHop = FlowMatch.ofLabel(2, 5000);
     FlowMatch orphanIngress = FlowMatch.ofLabel(0, 600_000);
-    source.rules.put(orphanHop, new FlowRule(orphanHop, 1, 0, 5001, 3));
-    source.rules.put(orphanIngress, new FlowRule(orphanIngress, 1, 102, 5002, 3));
+    source.rules.put(orphanHop, TestRules.createRule(orphanHop, 1, 0, 5001, 3));
+    source.rules.put(orphanIngress, TestRules.createRule(orphanIngress, 1, 102, 5002, 3));
     source.meterRates.putAll(Map.of(103, 7000L, 104, 7000L));
     source.meterBursts.put(103, fixture.meterBurst.computeKilobits(7000));
     source.meterBursts.put(104, fixture.meterBurst.computeKilobits(7000));
@@ -304,7 +306,7 @@ class InstallationTest {
   }
 
   private void corruptTransitRuleAndChangeOwners() {
-    fixture.getSwitch(1).rules.replaceAll((match, _) -> new FlowRule(match, 1, 0, 0, 0));
+    fixture.getSwitch(1).rules.replaceAll((match, _) -> TestRules.createRule(match, 1, 0, 0, 0));
     fixture.assignOwner(1, 1);
     fixture.events.runFor(100);
     fixture.assignOwner(0, 2);
@@ -316,7 +318,7 @@ class InstallationTest {
     int slot = fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
     source.rules.replaceAll((match, rule) ->
-        new FlowRule(match, rule.createdRevision(), 1, rule.outLabel(), rule.outPort()));
+        TestRules.createRule(match, rule.createdRevision(), 1, rule.outLabel(), rule.outPort()));
     source.meterRates.put(1, source.meterRates.remove(fixture.firstMeterId));
     fixture.assignOwner(0, 2);
     awaitConvergence();
@@ -378,7 +380,7 @@ class InstallationTest {
     // One reconciliation and two audits.
     assertEquals(3, source.listingCount);
     source.rules.replaceAll((match, rule) ->
-        new FlowRule(match, rule.createdRevision(), rule.meterId(), rule.outLabel(), 5));
+        TestRules.createRule(match, rule.createdRevision(), rule.meterId(), rule.outLabel(), 5));
     fixture.events.runFor(120_000);
     awaitConvergence();
     // A rule that is overwritten with another cookie is no longer listed.

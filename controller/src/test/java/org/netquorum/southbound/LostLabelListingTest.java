@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 import org.netquorum.southbound.openflow.FlowMatch;
-import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TestRules;
 
 /** After a restore, an owner reports the binding labels that only its switch knows. */
 class LostLabelListingTest {
@@ -16,7 +16,7 @@ class LostLabelListingTest {
     fixture.reserve(null, 100, 0, 1);
     fixture.events.runFor(2000);
     FlowMatch lost = FlowMatch.ofLabel(0, 600_000);
-    fixture.getSwitch(0).rules.put(lost, new FlowRule(lost, 1, 0, 5002, 3));
+    fixture.getSwitch(0).rules.put(lost, TestRules.createRule(lost, 1, 0, 5002, 3));
     FakeController owner = fixture.getController(2);
     owner.unlistedSwitches.add(0);
     fixture.assignOwner(0, 2);

@@ -14,6 +14,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TestRules;
 
 /** Meters that another writer shares, replaces or attaches to our rules, in virtual time. */
 class MeterOwnershipTest {
@@ -29,7 +30,8 @@ class MeterOwnershipTest {
 
   private void attachMeterToAllRules(int meterId) {
     source.rules.replaceAll((match, rule) ->
-        new FlowRule(match, rule.createdRevision(), meterId, rule.outLabel(), rule.outPort()));
+        TestRules.createRule(
+            match, rule.createdRevision(), meterId, rule.outLabel(), rule.outPort()));
   }
 
   @Test
@@ -168,8 +170,8 @@ class MeterOwnershipTest {
   void unusedMeterAndMeterOfAnOrphanRuleWithAnEarlierBurstAreDeleted() {
     fixture.ownerMeterBursts.add(new MeterBurst(90, 600));
     List.copyOf(source.connections).forEach(FakeSwitch.Connection::close);
-    source.rules.replaceAll(
-        (match, rule) -> new FlowRule(match, 1, rule.meterId(), rule.outLabel(), rule.outPort()));
+    source.rules.replaceAll((match, rule) ->
+        TestRules.createRule(match, 1, rule.meterId(), rule.outLabel(), rule.outPort()));
     source.meterRates.put(102, 10_000L);
     source.meterBursts.putAll(Map.of(101, 9000L, 102, 900L));
     fixture.deactivate(slot, Phase.RELEASED);

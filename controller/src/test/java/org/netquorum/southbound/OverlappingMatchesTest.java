@@ -13,6 +13,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TestRules;
 
 /**
  * A wider match never takes the packets of a narrower one. All traffic enters port 9 of switch 0.
@@ -208,7 +209,7 @@ class OverlappingMatchesTest {
     source.commandListener =
         () -> {
           for (FlowRule rule : forwardingRules) {
-            assertEquals(rule, findRule(rule.match().vlan()).withFormat(FlowRule.Format.CURRENT));
+            assertEquals(rule, TestRules.PIPELINE.convertRule(findRule(rule.match().vlan())));
           }
         };
     for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
@@ -221,7 +222,7 @@ class OverlappingMatchesTest {
       assertHandledBy(down, 8);
       assertEquals(Map.of(101, 600L, 102, 600L), source.meterBursts);
       for (FakeSwitch fake : fixture.switches) {
-        fake.listRules().forEach(rule -> assertEquals(FlowRule.Format.CURRENT, rule.format()));
+        fake.listRules().forEach(rule -> assertEquals(TestRules.PIPELINE.convertRule(rule), rule));
       }
     }
   }
@@ -249,7 +250,9 @@ class OverlappingMatchesTest {
     awaitConvergence();
     source.revertToLegacyFormat();
     source.refusal =
-        command -> command instanceof AddRule add && add.rule().format() == FlowRule.Format.CURRENT;
+        command ->
+            command instanceof AddRule add
+                && add.rule().priority() == add.rule().match().getPriority();
     fixture.connectAll();
     fixture.events.runFor(1000);
     for (Runnable change :

@@ -19,8 +19,9 @@ import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
+import org.netquorum.southbound.openflow.TestRules;
 
 /** Switch 2 refuses commands, loses messages or holds foreign rules. Durations are virtual. */
 class SwitchConditionTest {
@@ -227,11 +228,11 @@ class SwitchConditionTest {
   @Test
   void foreignRuleIsReportedWhileItShadowsAReservation() {
     TrafficMatch match = new TrafficMatch(9, 0, 0, 0, 0, 0, 10);
-    faulty.foreignRules.add(new ForeignRule(0, 32_768, 0, 0, List.of(), false));
+    faulty.foreignRules.add(TestRules.createForeignRule(0, 32_768, 0, FlowMatch.ANY));
     int slot = fixture.reserve(match, 100, 2, 1);
     assertConditionsAfter(30_000);
     assertEquals(2, faulty.listingCount, "an unchanged count must cause no further listing");
-    faulty.foreignRules.add(new ForeignRule(0, 50_000, 0xab, 0, List.of(), false));
+    faulty.foreignRules.add(TestRules.createForeignRule(0, 50_000, 0xab, FlowMatch.ANY));
     assertConditionsAfter(5500, "s2 FOREIGN_RULE");
     assertTrue(owner.conditions.get("s2 FOREIGN_RULE").endsWith("priority 50000, cookie 0xab"));
     fixture.deactivate(slot, Phase.RELEASED);
@@ -244,7 +245,7 @@ class SwitchConditionTest {
 
   @Test
   void conditionMovesToTheNextOwner() {
-    faulty.foreignRules.add(new ForeignRule(0, 50_000, 0, 0, List.of(), false));
+    faulty.foreignRules.add(TestRules.createForeignRule(0, 50_000, 0, FlowMatch.ANY));
     fixture.reserve(null, 100, 2, 1);
     assertConditionsAfter(5500, "s2 FOREIGN_RULE");
     fixture.assignOwner(2, 1);

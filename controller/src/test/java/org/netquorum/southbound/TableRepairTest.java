@@ -16,11 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
-import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TestRules;
 
 /** Audits and retries on a switch that is busy, full, or changed by another writer. */
 class TableRepairTest {
@@ -69,7 +69,7 @@ class TableRepairTest {
     reservePaths(reservationCount);
     awaitConvergence();
     FlowMatch match = new FlowMatch(9, 0, 7, 0, 0, 0, 0);
-    source.rules.put(match, FlowRule.createDropRule(match, 5));
+    source.rules.put(match, Pipeline.createDropRule(match, 5));
     fixture.events.runFor(5500);
     fixture.invariants.checkConverged();
   }
@@ -78,7 +78,7 @@ class TableRepairTest {
   void ruleThatReturnsBeforeEachCountIsDeletedEachTime() {
     FlowMatch match = new FlowMatch(9, 0, 7, 0, 0, 0, 0);
     for (int round = 0; round < 3; round++) {
-      source.rules.put(match, FlowRule.createDropRule(match, 5));
+      source.rules.put(match, Pipeline.createDropRule(match, 5));
       awaitRepair(source.rules::isEmpty);
     }
   }
@@ -112,7 +112,7 @@ class TableRepairTest {
     for (long index = 0; index < 3000; index++) {
       int priority = index == 1234 ? 50_000 : 100;
       source.foreignRules.add(
-          new ForeignRule(0, priority, index << cookieShift, 0, List.of(), false));
+          TestRules.createForeignRule(0, priority, index << cookieShift, FlowMatch.ANY));
     }
     fixture.events.runFor(5500);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
@@ -121,7 +121,7 @@ class TableRepairTest {
     fixture.events.runFor(20_000);
     assertEquals(listingCount, source.listingCount);
     assertEquals(
-        List.of(new AddMplsDropRule(39_999)),
+        List.of(new AddRule(Pipeline.createMplsDropRule(39_999))),
         source.executed.subList(commandCount, source.executed.size()));
   }
 
@@ -131,9 +131,9 @@ class TableRepairTest {
     awaitConvergence();
     source.replyDelayNanos = 60 * MILLISECOND;
     for (int index = 0; index < 6000; index++) {
-      source.foreignRules.add(new ForeignRule(0, 100, 1 + index / 300, 0, List.of(), false));
+      source.foreignRules.add(TestRules.createForeignRule(0, 100, 1 + index / 300, FlowMatch.ANY));
     }
-    source.foreignRules.add(new ForeignRule(0, 50_000, 0x77777, 0, List.of(), false));
+    source.foreignRules.add(TestRules.createForeignRule(0, 50_000, 0x77777, FlowMatch.ANY));
     fixture.events.runFor(10_000);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
   }
@@ -165,7 +165,7 @@ class TableRepairTest {
     source.meterRates.put(meterId, 500L);
     FlowRule rule = destination.listRules().get(333);
     destination.rules.put(
-        rule.match(), FlowRule.createDropRule(rule.match(), rule.createdRevision()));
+        rule.match(), Pipeline.createDropRule(rule.match(), rule.createdRevision()));
     fixture.events.runFor(10_500);
     assertEquals(1000L, source.meterRates.get(meterId));
     fixture.events.runFor(110_000);
@@ -211,7 +211,7 @@ class TableRepairTest {
     source.meterRates.put(5, rateKbps);
     source.meterBursts.put(5, burstKilobits);
     source.rules.replaceAll((match, rule) ->
-        new FlowRule(match, rule.createdRevision(), 5, rule.outLabel(), rule.outPort()));
+        TestRules.createRule(match, rule.createdRevision(), 5, rule.outLabel(), rule.outPort()));
     fixture.assignOwner(0, 2);
     fixture.events.runFor(2000);
     fixture.deactivate(slot, Phase.RELEASED);

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.FlowMatch;
-import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TestRules;
 
 /** One controller owns more rules than its memory holds. */
 class TableRotationTest {
@@ -83,7 +83,7 @@ class TableRotationTest {
     fixture.events.runFor(100);
     for (int label = 100; label < 200; label++) {
       FlowMatch match = FlowMatch.ofLabel(1, label);
-      fake.rules.put(match, new FlowRule(match, 1, 0, label, 2));
+      fake.rules.put(match, TestRules.createRule(match, 1, 0, label, 2));
     }
     fixture.getController(2).ruleCapacity = 30;
     fixture.assignOwner(4, 2);

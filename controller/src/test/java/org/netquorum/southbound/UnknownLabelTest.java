@@ -10,23 +10,25 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
-import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteMplsDropRule;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TestRules;
 
 /** The drop rule that keeps unknown labels from the rules of other writers, in virtual time. */
 class UnknownLabelTest {
-  private static final int OXM_ETH_TYPE = 0x80000a02;
   private static final int MPLS = 0x8847;
-  private static final ForeignRule DEFAULT_RULE = new ForeignRule(0, 0, 0, 0, List.of(), false);
+  private static final FlowRule DEFAULT_RULE = TestRules.createForeignRule(0, 0, 0, FlowMatch.ANY);
 
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeSwitch target = fixture.getSwitch(0);
 
   private void addForeignRule(int priority, int ethernetType, boolean isDropRule) {
-    var field = new ForeignRule.Field(OXM_ETH_TYPE, ethernetType, -1);
-    target.foreignRules.add(new ForeignRule(0, priority, 0, 0, List.of(field), isDropRule));
+    FlowRule rule =
+        TestRules.createForeignRule(0, priority, 0, FlowMatch.ANY.withEthType(ethernetType));
+    target.foreignRules.add(isDropRule ? rule.withInstructions(List.of()) : rule);
   }
 
   private void assertPrioritiesAfterAudit(Integer... expected) {
@@ -43,7 +45,7 @@ class UnknownLabelTest {
   @Test
   void dropRuleExistsOnlyWhileAForeignRuleCanForwardLabels() {
     addForeignRule(100, 0x0800, /* isDropRule= */ false);
-    target.foreignRules.add(new ForeignRule(0, 0, 0, 0, List.of(), /* isDropRule= */ true));
+    target.foreignRules.add(DEFAULT_RULE.withInstructions(List.of()));
     assertPrioritiesAfterAudit();
     target.foreignRules.add(DEFAULT_RULE);
     assertPrioritiesAfterAudit(39_999);
@@ -79,7 +81,11 @@ class UnknownLabelTest {
     addForeignRule(99, MPLS, /* isDropRule= */ true);
     addForeignRule(1, MPLS, /* isDropRule= */ true);
     assertPrioritiesAfterAudit(98);
-    assertEquals(List.of(new AddMplsDropRule(98), new DeleteMplsDropRule(39_999)), target.executed);
+    assertEquals(
+        List.of(
+            new AddRule(Pipeline.createMplsDropRule(98)),
+            new DeleteRule(Pipeline.createMplsDropRule(39_999).getKey())),
+        target.executed);
     assertConditions();
   }
 
@@ -107,7 +113,7 @@ class UnknownLabelTest {
   void fullTableKeepsTheDropRuleAboveAForeignMplsRule() {
     target.foreignRules.add(DEFAULT_RULE);
     assertPrioritiesAfterAudit(39_999);
-    target.refusal = command -> command instanceof AddMplsDropRule;
+    target.refusal = command -> command instanceof AddRule;
     addForeignRule(100, MPLS, /* isDropRule= */ false);
     fixture.events.runFor(20_000);
     assertPrioritiesAfterAudit(39_999);
@@ -120,7 +126,7 @@ class UnknownLabelTest {
     fixture.events.runFor(100);
     target.refusal =
         command ->
-            (command instanceof AddRule || command instanceof AddMplsDropRule)
+            command instanceof AddRule
                 && target.rules.size() + target.mplsDropPriorities.size() > 0;
     target.foreignRules.add(DEFAULT_RULE);
     assertPrioritiesAfterAudit();
@@ -133,7 +139,7 @@ class UnknownLabelTest {
 
   @Test
   void refusedDropRuleIsReportedAndRetried() {
-    target.refusal = command -> command instanceof AddMplsDropRule;
+    target.refusal = command -> command instanceof AddRule;
     target.foreignRules.add(DEFAULT_RULE);
     assertPrioritiesAfterAudit();
     assertConditions(SwitchCondition.REFUSED_REQUEST);

@@ -13,9 +13,9 @@ public sealed interface ControllerMessage {
     PORTS,
     PORT_STATISTICS,
     RULES,
-    /** Counts the rules of table 0. */
+    /** Counts the rules of all tables. */
     RULE_COUNT,
-    /** Counts the rules of table 0 that have our cookie. */
+    /** Counts the rules of all tables that have our cookie. */
     OWN_RULE_COUNT,
     METERS,
     /** Reads the statistics of the marker group. A listing would include foreign groups. */
@@ -47,27 +47,20 @@ public sealed interface ControllerMessage {
   /** Adds or modifies the marker group, which no rule uses. It has {@code marker} empty buckets. */
   record WriteMarker(long marker, boolean addsGroup) implements ControllerMessage {}
 
+  /** Sends {@code frame} through {@code port}, past the tables. */
+  record PacketOut(int port, byte[] frame) implements ControllerMessage {}
+
   /** A message that changes the tables of the switch. */
   sealed interface Command extends ControllerMessage {}
 
-  /** Adds the rule, or atomically replaces the rule with the same match. */
+  /** Adds the rule, or atomically replaces the rule with the same key. */
   record AddRule(FlowRule rule) implements Command {}
 
-  /** Deletes exactly the rule with this match. */
-  record DeleteRule(FlowMatch match) implements Command {}
+  /** Deletes exactly the rule with this key, if it has our cookie. */
+  record DeleteRule(FlowKey key) implements Command {}
 
-  /** Deletes the rule with this match at the priority of release 0.1.0. */
-  record DeleteLegacyRule(FlowMatch match) implements Command {}
-
-  /** Deletes a rule with our cookie and a table, priority or match outside our rule layout. */
-  record DeleteUnrecognizedRule(int tableId, int priority, byte[] encodedMatch)
-      implements Command {}
-
-  /** Adds the rule that drops every MPLS packet that no rule of a higher priority takes. */
-  record AddMplsDropRule(int priority) implements Command {}
-
-  /** Deletes the rule of {@link AddMplsDropRule}. */
-  record DeleteMplsDropRule(int priority) implements Command {}
+  /** Deletes exactly the rule with this key and cookie. Only an operator's move sends it. */
+  record DeleteForeignRule(FlowKey key, long cookie) implements Command {}
 
   /** Adds a meter with one drop band. */
   record AddMeter(int meterId, long rateKbps, long burstKilobits) implements Command {}

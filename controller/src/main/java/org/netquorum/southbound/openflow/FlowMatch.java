@@ -1,29 +1,119 @@
 package org.netquorum.southbound.openflow;
 
+import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_IPV4;
+import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_MPLS;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
- * The match of a rule: MPLS if {@code label} is not 0, otherwise IPv4. A port, VLAN or prefix
- * length of 0 is a wildcard. The match determines the priority, so it identifies the rule.
+ * The match of a rule. The fields that reservations use are flat, and 0 is their wildcard; so is a
+ * prefix length of 0.
+ *
+ * @param otherFields the fields that the flat ones cannot express, ordered by their signed header,
+ *     which puts each field after its prerequisites
  */
 public record FlowMatch(
     int inPort,
+    int ethType,
     int label,
     int vlan,
     int sourceAddress,
     int sourcePrefixLength,
     int destinationAddress,
-    int destinationPrefixLength) {
-  public static final int MPLS_PRIORITY = 40_000;
+    int destinationPrefixLength,
+    List<MatchField> otherFields) {
+  public static final FlowMatch ANY = new FlowMatch(0, 0, 0, 0, 0, 0, 0, 0, List.of());
+  public static final FlowMatch ANY_MPLS = ANY.withEthType(ETH_TYPE_MPLS);
 
-  /** Above 32768, the priority of a rule whose writer states none. */
-  static final int IPV4_BASE_PRIORITY = 35_000;
+  public FlowMatch {
+    otherFields =
+        otherFields.isEmpty()
+            ? List.of()
+            : otherFields.stream().sorted(Comparator.comparingInt(MatchField::header)).toList();
+  }
 
-  private static final int LEGACY_IPV4_BASE_PRIORITY = 30_000;
+  /** Creates the match of a reservation: MPLS if {@code label} is not 0, otherwise IPv4. */
+  public FlowMatch(
+      int inPort,
+      int label,
+      int vlan,
+      int sourceAddress,
+      int sourcePrefixLength,
+      int destinationAddress,
+      int destinationPrefixLength) {
+    this(
+        inPort,
+        label != 0 ? ETH_TYPE_MPLS : ETH_TYPE_IPV4,
+        label,
+        vlan,
+        sourceAddress,
+        sourcePrefixLength,
+        destinationAddress,
+        destinationPrefixLength,
+        List.of());
+  }
 
   public static FlowMatch ofLabel(int inPort, int label) {
     return new FlowMatch(inPort, label, 0, 0, 0, 0, 0);
   }
 
-  /** Returns whether this IPv4 match selects every packet of {@code other}. */
+  public FlowMatch withInPort(int newInPort) {
+    return copyWith(newInPort, ethType, otherFields);
+  }
+
+  public FlowMatch withEthType(int newEthType) {
+    return copyWith(inPort, newEthType, otherFields);
+  }
+
+  /** {@code field} must not be one that a flat field can express. */
+  public FlowMatch withField(MatchField field) {
+    return copyWith(
+        inPort, ethType, Stream.concat(otherFields.stream(), Stream.of(field)).toList());
+  }
+
+  private FlowMatch copyWith(int newInPort, int newEthType, List<MatchField> newFields) {
+    return new FlowMatch(
+        newInPort,
+        newEthType,
+        label,
+        vlan,
+        sourceAddress,
+        sourcePrefixLength,
+        destinationAddress,
+        destinationPrefixLength,
+        newFields);
+  }
+
+  public boolean isMpls() {
+    return ethType == ETH_TYPE_MPLS;
+  }
+
+  /** Returns whether an ingress, transit or egress rule can have this match. */
+  public boolean isReservationMatch() {
+    return otherFields.isEmpty() && (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4);
+  }
+
+  /**
+   * Returns the priority of a reservation's rule. Equal IPv4 priorities imply equal masks, so no
+   * packet matches two rules of one priority, for which OpenFlow leaves the choice undefined.
+   */
+  public int getPriority() {
+    return isMpls() ? Pipeline.LABEL_PRIORITY : Pipeline.IPV4_BASE_PRIORITY + getMaskRank();
+  }
+
+  /** Returns the priority that release 0.1.0 gave to this match. */
+  public int getLegacyPriority() {
+    return isMpls() ? Pipeline.LABEL_PRIORITY : Pipeline.LEGACY_IPV4_BASE_PRIORITY + getMaskRank();
+  }
+
+  private int getMaskRank() {
+    int prefixRank = destinationPrefixLength * 33 + sourcePrefixLength;
+    return (prefixRank * 2 + (vlan != 0 ? 1 : 0)) * 2 + (inPort != 0 ? 1 : 0);
+  }
+
+  /** Returns whether this reservation's IPv4 match selects every packet of {@code other}. */
   public boolean contains(FlowMatch other) {
     return overlaps(other)
         && (inPort == 0 || other.inPort != 0)
@@ -32,40 +122,51 @@ public record FlowMatch(
         && destinationPrefixLength <= other.destinationPrefixLength;
   }
 
-  public boolean isMpls() {
-    return label != 0;
-  }
-
-  /**
-   * Returns the rule's priority. Equal IPv4 priorities imply equal masks, so no packet matches two
-   * rules of one priority, for which OpenFlow leaves the choice undefined.
-   */
-  public int getPriority() {
-    if (isMpls()) {
-      return MPLS_PRIORITY;
-    }
-    int prefixRank = destinationPrefixLength * 33 + sourcePrefixLength;
-    return IPV4_BASE_PRIORITY + (prefixRank * 2 + (vlan != 0 ? 1 : 0)) * 2 + (inPort != 0 ? 1 : 0);
-  }
-
-  /** Returns the priority that release 0.1.0 gave to this match. */
-  public int getLegacyPriority() {
-    return isMpls()
-        ? MPLS_PRIORITY
-        : getPriority() - IPV4_BASE_PRIORITY + LEGACY_IPV4_BASE_PRIORITY;
-  }
-
-  /** Returns whether some packet satisfies both matches. */
+  /** Returns false only if no packet satisfies both matches. */
   public boolean overlaps(FlowMatch other) {
-    return label == other.label
-        && (inPort == 0 || other.inPort == 0 || inPort == other.inPort)
+    return (inPort == 0 || other.inPort == 0 || inPort == other.inPort)
+        && (ethType == 0 || other.ethType == 0 || ethType == other.ethType)
+        && (label == 0 || other.label == 0 || label == other.label)
         && (vlan == 0 || other.vlan == 0 || vlan == other.vlan)
         && ((sourceAddress ^ other.sourceAddress)
                 & getPrefixMask(Math.min(sourcePrefixLength, other.sourcePrefixLength)))
             == 0
         && ((destinationAddress ^ other.destinationAddress)
                 & getPrefixMask(Math.min(destinationPrefixLength, other.destinationPrefixLength)))
-            == 0;
+            == 0
+        && !excludesAnyField(other.otherFields)
+        && !other.excludesAnyField(otherFields);
+  }
+
+  private boolean excludesAnyField(List<MatchField> fields) {
+    for (MatchField field : fields) {
+      long value = field.getValue();
+      long differingBits =
+          switch (field.getExactHeader()) {
+            case WireFormat.OXM_MPLS_LABEL -> label == 0 ? 0 : value ^ label;
+            case WireFormat.OXM_VLAN_VID ->
+                vlan == 0 ? 0 : value ^ (WireFormat.VLAN_PRESENT | vlan);
+            case WireFormat.OXM_IPV4_SRC ->
+                ((int) value ^ sourceAddress) & getPrefixMask(sourcePrefixLength);
+            case WireFormat.OXM_IPV4_DST ->
+                ((int) value ^ destinationAddress) & getPrefixMask(destinationPrefixLength);
+            default -> 0;
+          };
+      for (MatchField ownField : otherFields) {
+        if (ownField.getExactHeader() == field.getExactHeader() && isComparable(field)) {
+          differingBits |= (value ^ ownField.getValue()) & ownField.getMask();
+        }
+      }
+      if ((differingBits & field.getMask()) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The payload of an experimenter's field starts with the experimenter's id. */
+  private static boolean isComparable(MatchField field) {
+    return field.header() >>> 16 != 0xffff;
   }
 
   /** Returns this match without the fields and prefix bits that are wildcards in {@code other}. */

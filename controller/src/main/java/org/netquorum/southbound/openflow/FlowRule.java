@@ -1,58 +1,147 @@
 package org.netquorum.southbound.openflow;
 
+import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
+import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
+
+import java.util.List;
+import java.util.Objects;
+
 /**
- * A rule of table 0. It pushes {@code outLabel} on IPv4 packets and swaps it into MPLS packets.
+ * A rule of any writer, in any table. {@link Pipeline} builds those of netquorum.
  *
- * @param createdRevision the revision that created the reservation, cut to the 48 bits that the
- *     cookie holds
- * @param meterId 0 for no meter
- * @param outLabel 0 to pop the label
- * @param outPort a port number, also if it equals the match's port; 0 in a rule read from a switch
- *     whose instructions this controller would not write
+ * @param instructions empty in a rule that drops its packets
+ * @param idleTimeoutSeconds 0 for none
+ * @param hardTimeoutSeconds 0 for none
+ * @param flags the OFPFF bits. {@link #equals} ignores them, since not every switch lists them
  */
 public record FlowRule(
-    FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort, Format format) {
+    int table,
+    int priority,
+    FlowMatch match,
+    long cookie,
+    List<Instruction> instructions,
+    int idleTimeoutSeconds,
+    int hardTimeoutSeconds,
+    int flags) {
   public static final int LOCAL_PORT = 0xfffffffe;
-
-  /** The {@code outPort} of a drop rule. */
-  private static final int NO_PORT = WireFormat.ANY;
-
-  /** How a switch stores the rule. {@code LEGACY_ACTIONS} is never written. */
-  public enum Format {
-    CURRENT,
-    /** The actions are those of release 0.1.0 or of another dialect. An addition overwrites it. */
-    LEGACY_ACTIONS,
-    /**
-     * The priority is that of release 0.1.0. An addition in this format overwrites it. Any other
-     * shadows it, and leaves it in the table.
-     */
-    LEGACY_PRIORITY
-  }
+  public static final int FLAG_SEND_FLOW_REMOVED = 1;
 
   public FlowRule {
-    createdRevision &= ~WireFormat.COOKIE_MARKER_MASK;
+    instructions = List.copyOf(instructions);
   }
 
-  public FlowRule(FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
-    this(match, createdRevision, meterId, outLabel, outPort, Format.CURRENT);
+  /** Returns whether {@code cookie} marks a rule of netquorum. */
+  public static boolean isOwnCookie(long cookie) {
+    return (cookie & COOKIE_MARKER_MASK) == COOKIE_MARKER;
   }
 
-  public static FlowRule createDropRule(FlowMatch match, long createdRevision) {
-    return new FlowRule(match, createdRevision, 0, 0, NO_PORT);
+  /** Returns the cookie of the reservation that {@code revision} created; 0 for static rules. */
+  public static long createCookie(long revision) {
+    return COOKIE_MARKER | (revision & ~COOKIE_MARKER_MASK);
   }
 
-  /** Returns whether the cookie is that of the reservation that {@code revision} created. */
+  public FlowKey getKey() {
+    return new FlowKey(table, priority, match);
+  }
+
+  public boolean isOwn() {
+    return isOwnCookie(cookie);
+  }
+
+  /** Returns the lower 48 bits of the revision that created the rule's reservation. */
+  public long createdRevision() {
+    return cookie & ~COOKIE_MARKER_MASK;
+  }
+
   public boolean hasCookieOf(long revision) {
-    return createdRevision == (revision & ~WireFormat.COOKIE_MARKER_MASK);
+    return cookie == createCookie(revision);
   }
 
   public boolean isDropRule() {
-    return outPort == NO_PORT;
+    return instructions.isEmpty();
   }
 
-  public FlowRule withFormat(Format newFormat) {
-    return newFormat == format
-        ? this
-        : new FlowRule(match, createdRevision, meterId, outLabel, outPort, newFormat);
+  /** Returns the meter that the rule uses, or 0. */
+  public int meterId() {
+    for (Instruction instruction : instructions) {
+      if (instruction instanceof Instruction.Meter(int meterId)) {
+        return meterId;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the last label that the rule sets, or 0. */
+  public int outLabel() {
+    for (Action action : getActions().reversed()) {
+      if (action instanceof Action.SetLabel(int label)) {
+        return label;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the port of the last output, by its number if it is the match's port, or 0. */
+  public int outPort() {
+    for (Action action : getActions().reversed()) {
+      if (action instanceof Action.Output(int port, int _)) {
+        return port == Action.Output.IN_PORT && match.inPort() != 0 ? match.inPort() : port;
+      }
+    }
+    return 0;
+  }
+
+  public List<Action> getActions() {
+    for (Instruction instruction : instructions) {
+      if (instruction instanceof Instruction.ApplyActions(List<Action> actions)) {
+        return actions;
+      }
+    }
+    return List.of();
+  }
+
+  public FlowRule withKey(FlowKey key) {
+    return new FlowRule(
+        key.table(),
+        key.priority(),
+        key.match(),
+        cookie,
+        instructions,
+        idleTimeoutSeconds,
+        hardTimeoutSeconds,
+        flags);
+  }
+
+  public FlowRule withPriority(int newPriority) {
+    return newPriority == priority ? this : withKey(new FlowKey(table, newPriority, match));
+  }
+
+  public FlowRule withInstructions(List<Instruction> newInstructions) {
+    return new FlowRule(
+        table,
+        priority,
+        match,
+        cookie,
+        newInstructions,
+        idleTimeoutSeconds,
+        hardTimeoutSeconds,
+        flags);
+  }
+
+  @Override
+  public boolean equals(Object object) {
+    return object instanceof FlowRule other
+        && cookie == other.cookie
+        && table == other.table
+        && priority == other.priority
+        && idleTimeoutSeconds == other.idleTimeoutSeconds
+        && hardTimeoutSeconds == other.hardTimeoutSeconds
+        && match.equals(other.match)
+        && instructions.equals(other.instructions);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(cookie, table, priority, match);
   }
 }

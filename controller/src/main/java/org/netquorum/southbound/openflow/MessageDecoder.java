@@ -1,10 +1,7 @@
 package org.netquorum.southbound.openflow;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.netquorum.southbound.openflow.RuleCodec.readElement;
 import static org.netquorum.southbound.openflow.WireFormat.BARRIER_REPLY;
-import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
-import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
 import static org.netquorum.southbound.openflow.WireFormat.ECHO_REPLY;
 import static org.netquorum.southbound.openflow.WireFormat.ECHO_REQUEST;
 import static org.netquorum.southbound.openflow.WireFormat.ERROR;
@@ -29,6 +26,7 @@ import static org.netquorum.southbound.openflow.WireFormat.PORT_STATUS;
 import static org.netquorum.southbound.openflow.WireFormat.ROLE_REPLY;
 import static org.netquorum.southbound.openflow.WireFormat.VERSION;
 import static org.netquorum.southbound.openflow.WireFormat.getPadding;
+import static org.netquorum.southbound.openflow.WireFormat.readElement;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -37,13 +35,13 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.SwitchMessage.Meter;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.netquorum.southbound.openflow.SwitchMessage.RuleRemoved;
 import org.netquorum.southbound.openflow.SwitchMessage.Signal;
 
 /** Parses the messages of a switch. */
-final class MessageDecoder {
+public final class MessageDecoder {
   private static final int ONF_EXPERIMENTER = 0x4f4e4600;
   private static final int ONF_ROLE_STATUS = 1911;
   private static final int PORT_DELETED = 1;
@@ -70,7 +68,7 @@ final class MessageDecoder {
    *
    * @throws CorruptedFrameException if the message is malformed
    */
-  static SwitchMessage decode(ByteBuf frame, Dialect dialect) {
+  public static SwitchMessage decode(ByteBuf frame) {
     int version = frame.getUnsignedByte(0);
     int type = frame.getUnsignedByte(1);
     if (version != VERSION && type != HELLO) {
@@ -86,7 +84,8 @@ final class MessageDecoder {
             new SwitchMessage.ErrorReply(body.readUnsignedShort(), body.readUnsignedShort());
         case ECHO_REQUEST -> new SwitchMessage.EchoRequest(ByteBufUtil.getBytes(body));
         case FEATURES_REPLY ->
-            new SwitchMessage.Features(body.readLong(), body.skipBytes(5).readUnsignedByte());
+            new SwitchMessage.Features(
+                frame.getLong(8), frame.getUnsignedByte(21), frame.getUnsignedByte(20));
         case ROLE_REPLY ->
             new SwitchMessage.RoleReply(readRole(body), body.skipBytes(4).readLong());
         case PORT_STATUS -> {
@@ -99,8 +98,9 @@ final class MessageDecoder {
             body.readInt() == ONF_EXPERIMENTER && body.readInt() == ONF_ROLE_STATUS
                 ? new SwitchMessage.RoleStatus(readRole(body))
                 : Signal.OTHER;
+        case WireFormat.PACKET_IN -> readPacketIn(body);
         case FLOW_REMOVED -> readRemovedRule(body);
-        case MULTIPART_REPLY -> readMultipart(body, dialect);
+        case MULTIPART_REPLY -> readMultipart(body);
         default -> Signal.OTHER;
       };
     } catch (IndexOutOfBoundsException exception) {
@@ -141,15 +141,26 @@ final class MessageDecoder {
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {
     long cookie = body.readLong();
-    boolean ours = (cookie & COOKIE_MARKER_MASK) == COOKIE_MARKER;
-    int priority = body.getUnsignedShort(body.readerIndex());
-    FlowMatch match = ours ? RuleCodec.readMatch(readElement(body.skipBytes(32), 2, 4)) : null;
-    return match == null || priority != match.getPriority()
-        ? Signal.OTHER
-        : new SwitchMessage.RuleRemoved(match, cookie & ~COOKIE_MARKER_MASK);
+    if (!FlowRule.isOwnCookie(cookie)) {
+      return Signal.OTHER;
+    }
+    int priority = body.readUnsignedShort();
+    int reason = Math.min(body.readUnsignedByte(), RuleRemoved.Reason.OTHER.ordinal());
+    int table = body.readUnsignedByte();
+    FlowKey key = new FlowKey(table, priority, MatchCodec.readMatch(body.skipBytes(28)));
+    return new RuleRemoved(key, cookie, RuleRemoved.Reason.values()[reason]);
   }
 
-  private static SwitchMessage readMultipart(ByteBuf body, Dialect dialect) {
+  private static SwitchMessage readPacketIn(ByteBuf body) {
+    int totalLength = body.skipBytes(4).readUnsignedShort();
+    if (!FlowRule.isOwnCookie(body.skipBytes(2).readLong())) {
+      return Signal.OTHER;
+    }
+    int inPort = MatchCodec.readMatch(body).inPort();
+    return new SwitchMessage.PacketIn(inPort, totalLength, ByteBufUtil.getBytes(body.skipBytes(2)));
+  }
+
+  private static SwitchMessage readMultipart(ByteBuf body) {
     int multipartType = body.readUnsignedShort();
     boolean last = (body.readUnsignedShort() & 1) == 0;
     body.skipBytes(4);
@@ -159,7 +170,7 @@ final class MessageDecoder {
         String hardware = body.readSlice(DESCRIPTION_TEXT_BYTES).toString(US_ASCII);
         yield new SwitchMessage.Description(Dialect.fromDescription(manufacturer, hardware));
       }
-      case MULTIPART_FLOW -> readRules(body, dialect, last);
+      case MULTIPART_FLOW -> readRules(body, last);
       case MULTIPART_AGGREGATE -> new SwitchMessage.RuleCount(body.skipBytes(16).readUnsignedInt());
       case WireFormat.MULTIPART_GROUP_STATS -> readBucketCount(body);
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
@@ -224,55 +235,22 @@ final class MessageDecoder {
     return new SwitchMessage.Meters(meters, last);
   }
 
-  private static SwitchMessage readRules(ByteBuf body, Dialect dialect, boolean last) {
+  private static SwitchMessage readRules(ByteBuf body, boolean last) {
     List<FlowRule> rules = new ArrayList<>();
-    List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
-    List<ForeignRule> foreignRules = new ArrayList<>();
-    List<Integer> mplsDropPriorities = new ArrayList<>();
     while (body.isReadable()) {
       ByteBuf flow = readElement(body, 0, FLOW_STATISTICS_BYTES + 8);
-      int tableId = flow.getUnsignedByte(2);
-      int priority = flow.getUnsignedShort(12);
-      long cookie = flow.getLong(24);
-      ByteBuf encodedMatch = readElement(flow.skipBytes(FLOW_STATISTICS_BYTES), 2, 4);
-      ByteBuf instructions = flow.skipBytes(getPadding(encodedMatch.capacity()));
-      boolean isDropRule = !instructions.isReadable();
-      if ((cookie & COOKIE_MARKER_MASK) != COOKIE_MARKER) {
-        int meterId = RuleCodec.findMeterId(instructions);
-        foreignRules.add(
-            new ForeignRule(
-                tableId,
-                priority,
-                cookie,
-                meterId,
-                RuleCodec.readFields(encodedMatch),
-                isDropRule));
-        continue;
-      }
-      if (tableId == 0 && isDropRule && RuleCodec.isAnyMplsMatch(encodedMatch)) {
-        mplsDropPriorities.add(priority);
-        continue;
-      }
-      FlowMatch match = RuleCodec.readMatch(encodedMatch);
-      if (match != null
-          && tableId == 0
-          && (priority == match.getPriority() || priority == match.getLegacyPriority())) {
-        FlowRule rule =
-            RuleCodec.readRule(match, cookie & ~COOKIE_MARKER_MASK, dialect, instructions);
-        rules.add(
-            priority == match.getPriority()
-                ? rule
-                : rule.withFormat(FlowRule.Format.LEGACY_PRIORITY));
-      } else {
-        int paddedLength = flow.readerIndex() - FLOW_STATISTICS_BYTES;
-        unrecognizedRules.add(
-            new DeleteUnrecognizedRule(
-                tableId,
-                priority,
-                ByteBufUtil.getBytes(flow, FLOW_STATISTICS_BYTES, paddedLength)));
-      }
+      FlowMatch match = MatchCodec.readMatch(flow.skipBytes(FLOW_STATISTICS_BYTES));
+      rules.add(
+          new FlowRule(
+              /* table= */ flow.getUnsignedByte(2),
+              /* priority= */ flow.getUnsignedShort(12),
+              match,
+              /* cookie= */ flow.getLong(24),
+              InstructionCodec.readInstructions(flow),
+              /* idleTimeoutSeconds= */ flow.getUnsignedShort(14),
+              /* hardTimeoutSeconds= */ flow.getUnsignedShort(16),
+              /* flags= */ flow.getUnsignedShort(18)));
     }
-    return new SwitchMessage.Rules(
-        rules, unrecognizedRules, foreignRules, mplsDropPriorities, last);
+    return new SwitchMessage.Rules(rules, last);
   }
 }

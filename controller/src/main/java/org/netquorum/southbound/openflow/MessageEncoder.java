@@ -33,10 +33,8 @@ import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.CountMeterRules;
 import org.netquorum.southbound.openflow.ControllerMessage.CountRulePage;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.ControllerMessage.EchoReply;
 import org.netquorum.southbound.openflow.ControllerMessage.ListMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.ListRulePage;
@@ -44,11 +42,10 @@ import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 
-/** Writes messages without allocating. Each {@code writeXxx} of a body returns the message type. */
-final class MessageEncoder {
+/** Writes messages. Each {@code writeXxx} of a body returns the message type. */
+public final class MessageEncoder {
   private static final int FLOW_ADD = 0;
   private static final int FLOW_DELETE_STRICT = 4;
-  private static final int FLAG_SEND_FLOW_REMOVED = 1;
   private static final int METER_ADD = 0;
   private static final int METER_MODIFY = 1;
   private static final int METER_DELETE = 2;
@@ -56,51 +53,31 @@ final class MessageEncoder {
   private static final int GROUP_MODIFY = 1;
   private static final int GROUP_TYPE_ALL = 0;
   private static final int ALL_TABLES = 0xff;
+  private static final int PACKET_IN_REASON_ACTION = 0b10;
   private static final int ALL_PORT_REASONS = 0b111;
   private static final int ALL_REMOVAL_REASONS = 0b1111;
 
   private MessageEncoder() {}
 
-  static void encode(int xid, ControllerMessage message, Dialect dialect, ByteBuf output) {
+  public static void encode(int xid, ControllerMessage message, ByteBuf output) {
     int start = output.writerIndex();
     output.writeInt(0).writeInt(xid);
     int type =
         switch (message) {
           case Request request -> writeRequest(request, output);
           case ListRulePage(RulePage page) ->
-              writeRuleQuery(MULTIPART_FLOW, 0, page.cookie(), page.cookieMask(), output);
+              writeRuleQuery(MULTIPART_FLOW, page.cookie(), page.cookieMask(), output);
           case CountRulePage(RulePage page) ->
-              writeRuleQuery(MULTIPART_AGGREGATE, 0, page.cookie(), page.cookieMask(), output);
+              writeRuleQuery(MULTIPART_AGGREGATE, page.cookie(), page.cookieMask(), output);
           case ListMeter list -> writeMeterQuery(MULTIPART_METER_CONFIG, list.meterId(), output);
           case CountMeterRules count ->
               writeMeterQuery(MULTIPART_METER_STATS, count.meterId(), output);
-          case AddRule add -> writeAddRule(add.rule(), dialect, output);
-          case DeleteRule delete -> {
-            writeDeleteHeader(0, delete.match().getPriority(), output);
-            RuleCodec.writeMatch(delete.match(), output);
-            yield FLOW_MOD;
-          }
-          case DeleteLegacyRule delete -> {
-            writeDeleteHeader(0, delete.match().getLegacyPriority(), output);
-            RuleCodec.writeMatch(delete.match(), output);
-            yield FLOW_MOD;
-          }
-          case DeleteUnrecognizedRule delete -> {
-            writeDeleteHeader(delete.tableId(), delete.priority(), output);
-            output.writeBytes(delete.encodedMatch());
-            yield FLOW_MOD;
-          }
-          case ControllerMessage.AddMplsDropRule add -> {
-            output.writeLong(COOKIE_MARKER).writeLong(0);
-            writeFlowModFields(0, FLOW_ADD, add.priority(), output);
-            RuleCodec.writeAnyMplsMatch(output);
-            yield FLOW_MOD;
-          }
-          case ControllerMessage.DeleteMplsDropRule delete -> {
-            writeDeleteHeader(0, delete.priority(), output);
-            RuleCodec.writeAnyMplsMatch(output);
-            yield FLOW_MOD;
-          }
+          case AddRule add -> writeAddRule(add.rule(), output);
+          case DeleteRule(FlowKey key) ->
+              writeDeleteRule(key, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
+          case ControllerMessage.DeleteForeignRule(FlowKey key, long cookie) ->
+              writeDeleteRule(key, cookie, -1, output);
+          case ControllerMessage.PacketOut packet -> writePacketOut(packet, output);
           case AddMeter add ->
               writeMeter(METER_ADD, add.meterId(), add.rateKbps(), add.burstKilobits(), output);
           case ModifyMeter modify ->
@@ -143,7 +120,8 @@ final class MessageEncoder {
       case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS -> {
         // Pairs of masks for a master and a slave: packet-in, port status, flow removed.
         output
-            .writeLong(0)
+            .writeInt(PACKET_IN_REASON_ACTION)
+            .writeInt(0)
             .writeInt(ALL_PORT_REASONS)
             .writeInt(request == Request.DISABLE_SLAVE_PORT_STATUS ? 0 : ALL_PORT_REASONS);
         output.writeInt(ALL_REMOVAL_REASONS).writeInt(0);
@@ -168,10 +146,10 @@ final class MessageEncoder {
         yield MULTIPART_REQUEST;
       }
       case METERS -> writeMeterQuery(MULTIPART_METER_CONFIG, ANY, output);
-      case RULES -> writeRuleQuery(MULTIPART_FLOW, ALL_TABLES, 0, 0, output);
-      case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, 0, output);
+      case RULES -> writeRuleQuery(MULTIPART_FLOW, 0, 0, output);
+      case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, output);
       case OWN_RULE_COUNT ->
-          writeRuleQuery(MULTIPART_AGGREGATE, 0, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
+          writeRuleQuery(MULTIPART_AGGREGATE, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
     };
   }
 
@@ -191,8 +169,8 @@ final class MessageEncoder {
   }
 
   private static int writeRuleQuery(
-      int multipartType, int tableId, long cookie, long cookieMask, ByteBuf output) {
-    writeMultipartHeader(multipartType, output).writeByte(tableId).writeZero(3);
+      int multipartType, long cookie, long cookieMask, ByteBuf output) {
+    writeMultipartHeader(multipartType, output).writeByte(ALL_TABLES).writeZero(3);
     output.writeInt(ANY).writeInt(ANY).writeInt(0); // out_port, out_group
     output.writeLong(cookie & cookieMask).writeLong(cookieMask);
     output.writeShort(MATCH_TYPE_OXM).writeShort(4).writeInt(0);
@@ -203,27 +181,34 @@ final class MessageEncoder {
     return output.writeShort(multipartType).writeZero(6);
   }
 
-  private static int writeAddRule(FlowRule rule, Dialect dialect, ByteBuf output) {
-    output.writeLong(COOKIE_MARKER | rule.createdRevision()).writeLong(0);
-    int priority =
-        rule.format() == FlowRule.Format.LEGACY_PRIORITY
-            ? rule.match().getLegacyPriority()
-            : rule.match().getPriority();
-    writeFlowModFields(0, FLOW_ADD, priority, output);
-    RuleCodec.writeMatch(rule.match(), output);
-    RuleCodec.writeInstructions(rule, dialect, output);
+  private static int writeAddRule(FlowRule rule, ByteBuf output) {
+    output.writeLong(rule.cookie()).writeLong(0).writeByte(rule.table()).writeByte(FLOW_ADD);
+    output.writeShort(rule.idleTimeoutSeconds()).writeShort(rule.hardTimeoutSeconds());
+    writeFlowModEnd(rule.priority(), rule.flags(), rule.match(), output);
+    InstructionCodec.writeInstructions(rule.instructions(), output);
     return FLOW_MOD;
   }
 
-  private static void writeDeleteHeader(int tableId, int priority, ByteBuf output) {
-    output.writeLong(COOKIE_MARKER).writeLong(COOKIE_MARKER_MASK);
-    writeFlowModFields(tableId, FLOW_DELETE_STRICT, priority, output);
+  private static int writeDeleteRule(FlowKey key, long cookie, long cookieMask, ByteBuf output) {
+    output.writeLong(cookie).writeLong(cookieMask).writeByte(key.table());
+    output.writeByte(FLOW_DELETE_STRICT).writeInt(0); // no timeouts
+    writeFlowModEnd(key.priority(), 0, key.match(), output);
+    return FLOW_MOD;
   }
 
-  private static void writeFlowModFields(int tableId, int command, int priority, ByteBuf output) {
-    output.writeByte(tableId).writeByte(command).writeInt(0).writeShort(priority); // no timeouts
+  private static void writeFlowModEnd(int priority, int flags, FlowMatch match, ByteBuf output) {
+    output.writeShort(priority);
     output.writeInt(ANY).writeInt(ANY).writeInt(ANY); // buffer_id, out_port, out_group
-    output.writeShort(command == FLOW_ADD ? FLAG_SEND_FLOW_REMOVED : 0).writeShort(0);
+    output.writeShort(flags).writeShort(0);
+    MatchCodec.writeMatch(match, output);
+  }
+
+  private static int writePacketOut(ControllerMessage.PacketOut packet, ByteBuf output) {
+    // buffer_id, in_port, and the length of the one action.
+    output.writeInt(ANY).writeInt(Action.Output.CONTROLLER).writeShort(16).writeZero(6);
+    InstructionCodec.writeAction(new Action.Output(packet.port()), output);
+    output.writeBytes(packet.frame());
+    return WireFormat.PACKET_OUT;
   }
 
   private static int writeMeter(

@@ -25,7 +25,6 @@ final class OpenFlowChannel extends ByteToMessageDecoder
   private boolean isInInventory;
   private @Nullable Handler handler;
   private @Nullable ByteBuf pendingOutput;
-  private Dialect dialect = Dialect.STANDARD;
   private boolean closed;
 
   OpenFlowChannel(
@@ -47,12 +46,8 @@ final class OpenFlowChannel extends ByteToMessageDecoder
         return;
       }
       try {
-        ByteBuf frame = RuleCodec.readElement(input, 2, WireFormat.HEADER_BYTES);
-        SwitchMessage message = MessageDecoder.decode(frame, dialect);
-        if (message instanceof SwitchMessage.Description description) {
-          dialect = description.dialect();
-        }
-        handler.onMessage(frame.getInt(4), message);
+        ByteBuf frame = WireFormat.readElement(input, 2, WireFormat.HEADER_BYTES);
+        handler.onMessage(frame.getInt(4), MessageDecoder.decode(frame));
       } catch (RuntimeException exception) {
         exceptionCaught(context, exception);
       }
@@ -96,7 +91,7 @@ final class OpenFlowChannel extends ByteToMessageDecoder
     if (pendingOutput == null) {
       pendingOutput = channel.alloc().ioBuffer();
     }
-    MessageEncoder.encode(xid, message, dialect, pendingOutput);
+    MessageEncoder.encode(xid, message, pendingOutput);
   }
 
   @Override

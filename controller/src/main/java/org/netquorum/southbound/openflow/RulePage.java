@@ -6,7 +6,7 @@ import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** The rules of table 0 whose cookie equals {@code cookie} in the bits of {@code cookieMask}. */
+/** The rules of all tables whose cookie equals {@code cookie} in the bits of {@code cookieMask}. */
 public record RulePage(long cookie, long cookieMask) {
   /**
    * Returns the page of the cookies that end with {@code pageIndex}.
@@ -24,7 +24,7 @@ public record RulePage(long cookie, long cookieMask) {
   }
 
   public boolean containsRule(FlowRule rule) {
-    return containsCookie(COOKIE_MARKER | rule.createdRevision());
+    return containsCookie(rule.cookie());
   }
 
   /** Returns the lowest bit of each byte that is not in {@code cookieMask}. */

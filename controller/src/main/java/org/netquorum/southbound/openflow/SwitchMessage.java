@@ -1,7 +1,6 @@
 package org.netquorum.southbound.openflow;
 
 import java.util.List;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 
 /** A message from a switch. */
 public sealed interface SwitchMessage {
@@ -24,7 +23,7 @@ public sealed interface SwitchMessage {
   record EchoRequest(byte[] data) implements SwitchMessage {}
 
   /** The identity of the switch; {@code auxiliaryId} is 0 on a main connection. */
-  record Features(long dpid, int auxiliaryId) implements SwitchMessage {}
+  record Features(long dpid, int auxiliaryId, int tableCount) implements SwitchMessage {}
 
   /** What the controller derives from the switch's description. */
   record Description(Dialect dialect) implements SwitchMessage {}
@@ -112,25 +111,31 @@ public sealed interface SwitchMessage {
   record PortStatistics(int[] ports, long[] transmittedBytes, long durationNanos, boolean last)
       implements SwitchMessage {}
 
-  /**
-   * A part of the flow tables.
-   *
-   * @param rules the rules with our cookie and a match of our layout
-   * @param unrecognizedRules the deletions of the other rules with our cookie
-   */
-  record Rules(
-      List<FlowRule> rules,
-      List<DeleteUnrecognizedRule> unrecognizedRules,
-      List<ForeignRule> foreignRules,
-      List<Integer> mplsDropPriorities,
-      boolean last)
-      implements SwitchMessage {}
+  /** A part of the flow tables, with the rules of all writers. */
+  record Rules(List<FlowRule> rules, boolean last) implements SwitchMessage {}
 
   /** The number of rules that a count request selected. */
   record RuleCount(long count) implements SwitchMessage {}
 
-  /** A rule with our cookie and a match of our layout was deleted, by any connection. */
-  record RuleRemoved(FlowMatch match, long createdRevision) implements SwitchMessage {}
+  /** A rule with our cookie was removed. */
+  record RuleRemoved(FlowKey key, long cookie, Reason reason) implements SwitchMessage {
+    /** In the order of {@code ofp_flow_removed_reason}. */
+    public enum Reason {
+      IDLE_TIMEOUT,
+      HARD_TIMEOUT,
+      /** A deletion by any connection. */
+      DELETE,
+      /** The deletion of a group or meter, or an eviction. */
+      OTHER
+    }
+
+    public long createdRevision() {
+      return cookie & ~WireFormat.COOKIE_MARKER_MASK;
+    }
+  }
+
+  /** A packet from a rule with our cookie. {@code data} is the start of its frame. */
+  record PacketIn(int inPort, int totalLength, byte[] data) implements SwitchMessage {}
 
   /**
    * A meter.

@@ -1,5 +1,8 @@
 package org.netquorum.southbound.openflow;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+
 /** Constants of the OpenFlow 1.3 wire format. */
 final class WireFormat {
   static final int VERSION = 4;
@@ -12,8 +15,10 @@ final class WireFormat {
   static final int EXPERIMENTER = 4;
   static final int FEATURES_REQUEST = 5;
   static final int FEATURES_REPLY = 6;
+  static final int PACKET_IN = 10;
   static final int FLOW_REMOVED = 11;
   static final int PORT_STATUS = 12;
+  static final int PACKET_OUT = 13;
   static final int FLOW_MOD = 14;
   static final int GROUP_MOD = 15;
   static final int MULTIPART_REQUEST = 18;
@@ -40,6 +45,9 @@ final class WireFormat {
 
   // OXM headers: class 0x8000, field, mask bit and payload length.
   static final int OXM_IN_PORT = 0x80000004;
+  static final int OXM_METADATA = 0x80000408;
+  static final int OXM_ETH_DST = 0x80000606;
+  static final int OXM_ETH_SRC = 0x80000806;
   static final int OXM_ETH_TYPE = 0x80000a02;
   static final int OXM_VLAN_VID = 0x80000c02;
   static final int OXM_IPV4_SRC = 0x80001604;
@@ -47,20 +55,11 @@ final class WireFormat {
   static final int OXM_IPV4_DST = 0x80001804;
   static final int OXM_IPV4_DST_MASKED = 0x80001908;
   static final int OXM_MPLS_LABEL = 0x80004404;
+  static final int OXM_MPLS_BOS = 0x80004801;
 
   static final int ETH_TYPE_IPV4 = 0x0800;
   static final int ETH_TYPE_MPLS = 0x8847;
   static final int VLAN_PRESENT = 0x1000;
-
-  static final int INSTRUCTION_APPLY_ACTIONS = 4;
-  static final int INSTRUCTION_METER = 6;
-
-  static final int ACTION_OUTPUT = 0;
-  static final int ACTION_PUSH_MPLS = 19;
-  static final int ACTION_POP_MPLS = 20;
-  static final int ACTION_SET_FIELD = 25;
-
-  static final int PORT_IN_PORT = 0xfffffff8;
 
   /** OFPP_ANY, OFPG_ANY, OFPM_ALL and OFP_NO_BUFFER. */
   static final int ANY = 0xffffffff;
@@ -82,5 +81,15 @@ final class WireFormat {
   /** Returns the number of bytes that align {@code length} to 8. */
   static int getPadding(int length) {
     return -length & 7;
+  }
+
+  /** Consumes a structure whose total length is the 16-bit field at {@code lengthOffset}. */
+  static ByteBuf readElement(ByteBuf input, int lengthOffset, int minimumLength) {
+    int length = input.getUnsignedShort(input.readerIndex() + lengthOffset);
+    if (length < minimumLength) {
+      throw new CorruptedFrameException(
+          "length " + length + " is below the minimum " + minimumLength);
+    }
+    return input.readSlice(length);
   }
 }

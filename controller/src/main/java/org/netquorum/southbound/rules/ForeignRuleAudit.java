@@ -4,7 +4,8 @@ import java.util.List;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.FlowMatch;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.session.OwnedSwitch;
 import org.netquorum.southbound.session.SwitchSession;
 
@@ -21,11 +22,11 @@ public final class ForeignRuleAudit {
 
   private final OwnedSwitch owned;
   private final SwitchSession session;
-  private List<ForeignRule> candidates = List.of();
+  private List<FlowRule> candidates = List.of();
   private int candidateIndex;
   private long listedCount;
 
-  /** The foreign rules of table 0 at the last count or listing. */
+  /** The foreign rules at the last count or listing. */
   private long foreignCount;
 
   private int remainingTicks;
@@ -41,14 +42,17 @@ public final class ForeignRuleAudit {
     remainingTicks = PERIOD_TICKS - owned.getIndex() % PERIOD_TICKS;
   }
 
-  public void setListedRules(List<ForeignRule> rules) {
-    listedCount = rules.stream().filter(rule -> rule.tableId() == 0).count();
+  public void setListedRules(List<FlowRule> rules) {
+    listedCount = rules.size();
     foreignCount = listedCount;
-    candidates = rules.stream().filter(ForeignRule::mayTakePrecedence).toList();
+    candidates =
+        rules.stream()
+            .filter(rule -> rule.table() == 0 && rule.priority() >= Pipeline.IPV4_BASE_PRIORITY)
+            .toList();
     updateCondition();
   }
 
-  /** Returns the number of foreign rules of table 0 at the last count or listing. */
+  /** Returns the number of foreign rules at the last count or listing. */
   long getForeignCount() {
     return foreignCount;
   }
@@ -89,8 +93,10 @@ public final class ForeignRuleAudit {
     int ruleLimit =
         Math.min(candidates.size(), Math.ceilDiv(MAX_COMPARISON_COUNT, matches.size() + 1));
     for (int count = 0; count < ruleLimit; count++) {
-      ForeignRule rule = candidates.get(candidateIndex % candidates.size());
-      if (matches.stream().anyMatch(rule::shadows)) {
+      FlowRule rule = candidates.get(candidateIndex % candidates.size());
+      if (matches.stream()
+          .anyMatch(
+              match -> rule.priority() >= match.getPriority() && rule.match().overlaps(match))) {
         owned.raiseCondition(
             SwitchCondition.FOREIGN_RULE,
             "has a rule of another writer that can take reserved packets: priority %d, cookie 0x%x"
@@ -99,7 +105,7 @@ public final class ForeignRuleAudit {
       }
       candidateIndex = (candidateIndex + 1) % candidates.size();
     }
-    ForeignRule uncovered = owned.getRules().getMplsDrop().getUncoveredRule();
+    FlowRule uncovered = owned.getRules().getMplsDrop().getUncoveredRule();
     if (uncovered == null) {
       owned.clearCondition(SwitchCondition.FOREIGN_RULE);
     } else {

@@ -6,6 +6,7 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.wire.HopId;
 
 /**
@@ -65,9 +66,9 @@ final class HopEntry extends TableEntry {
 
   void setInstalled(FlowRule rule) {
     HopRule target = getTarget();
-    if (target != null && target.hasActionsOf(rule)) {
+    if (target != null && createRule(target).equals(rule)) {
       content = Content.TARGET_RULE;
-    } else if (target != null && target.hasActionsOf(rule.withFormat(FlowRule.Format.CURRENT))) {
+    } else if (target != null && createRule(target).equals(table.getPipeline().convertRule(rule))) {
       content = Content.LEGACY_RULE;
     } else {
       content = Content.OTHER_RULE;
@@ -82,13 +83,13 @@ final class HopEntry extends TableEntry {
   @Override
   @Nullable FlowRule getInstalledRule() {
     HopRule target = getTarget();
-    return target != null && content == Content.TARGET_RULE ? target.toFlowRule() : null;
+    return target != null && content == Content.TARGET_RULE ? createRule(target) : null;
   }
 
   @Override
   boolean needsCookie(long createdRevision) {
     HopRule target = getTarget();
-    return target != null && target.toFlowRule().hasCookieOf(createdRevision);
+    return target != null && createRule(target).hasCookieOf(createdRevision);
   }
 
   @Override
@@ -133,11 +134,11 @@ final class HopEntry extends TableEntry {
     HopExchange exchange = table.getContext().hopExchange();
     if (target == null) {
       if (hasInstalledRule()) {
-        return new ControllerMessage.DeleteRule(HopRule.createMatch(key));
+        return new ControllerMessage.DeleteRule(Pipeline.getKey(HopRule.createMatch(key)));
       }
       table.removeHopEntry(key, this);
     } else if (content != Content.TARGET_RULE) {
-      return new AddRule(target.toFlowRule());
+      return new AddRule(createRule(target));
     } else if (committed != null && holdsCommittedRule()) {
       mayCarryTraffic = true;
       if (confirmationDue) {
@@ -174,6 +175,10 @@ final class HopEntry extends TableEntry {
     return false;
   }
 
+  private FlowRule createRule(HopRule rule) {
+    return rule.toFlowRule(table.getPipeline());
+  }
+
   private boolean holdsCommittedRule() {
     return content == Content.TARGET_RULE && (earlyRule == null || isEarlyRuleCommitted());
   }
@@ -183,14 +188,15 @@ final class HopEntry extends TableEntry {
         && earlyRule != null
         && committed.pathRevision() == earlyRule.rule().pathRevision()
         && committed.hop() == earlyRule.rule().hop()
-        && committed.hasActionsOf(earlyRule.rule().toFlowRule());
+        && createRule(committed).equals(createRule(earlyRule.rule()));
   }
 
   private void updateContent(@Nullable HopRule previousTarget) {
     if (previousTarget != null && content == Content.TARGET_RULE) {
-      setInstalled(previousTarget.toFlowRule());
+      setInstalled(createRule(previousTarget));
     } else if (previousTarget != null && content == Content.LEGACY_RULE) {
-      setInstalled(previousTarget.toFlowRule().withFormat(FlowRule.Format.LEGACY_ACTIONS));
+      setInstalled(createRule(previousTarget));
+      content = content == Content.TARGET_RULE ? Content.LEGACY_RULE : content;
     }
   }
 }

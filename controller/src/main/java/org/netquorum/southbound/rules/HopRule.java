@@ -2,6 +2,7 @@ package org.netquorum.southbound.rules;
 
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /**
  * The transit or egress rule of one hop of a path. It is flat, because it lives as long as the
@@ -38,16 +39,7 @@ public record HopRule(
     return createKey(inPort, label);
   }
 
-  FlowRule toFlowRule() {
-    return new FlowRule(FlowMatch.ofLabel(inPort, label), createdRevision, 0, outLabel, outPort);
-  }
-
-  /** Returns whether {@code rule}, which has the same match, equals this one on the switch. */
-  boolean hasActionsOf(FlowRule rule) {
-    return rule.format() == FlowRule.Format.CURRENT
-        && rule.meterId() == 0
-        && rule.hasCookieOf(createdRevision)
-        && rule.outLabel() == outLabel
-        && rule.outPort() == outPort;
+  FlowRule toFlowRule(Pipeline pipeline) {
+    return pipeline.createHopRule(inPort, label, createdRevision, outLabel, outPort);
   }
 }

@@ -11,12 +11,12 @@ import org.netquorum.southbound.confirmation.IngressGate;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteLegacyRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.FlowRule.Format;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /**
  * The ingress rule for one match, and its meter.
@@ -169,7 +169,7 @@ public class IngressEntry extends TableEntry {
   }
 
   boolean holdsPriorityOf(FlowRule rule) {
-    return rule.format() == Format.LEGACY_PRIORITY
+    return rule.priority() != match.getPriority()
         ? hasLegacyPriority() || shadowsLegacyRule
         : installed != null && !hasLegacyPriority();
   }
@@ -179,7 +179,7 @@ public class IngressEntry extends TableEntry {
     return claims.stream()
         .anyMatch(claim ->
             claim.record.phase() != ReservationRecord.Phase.RELEASED
-                && FlowRule.createDropRule(match, claim.record.createdRevision())
+                && Pipeline.createDropRule(match, claim.record.createdRevision())
                     .hasCookieOf(createdRevision));
   }
 
@@ -238,12 +238,12 @@ public class IngressEntry extends TableEntry {
   @Override
   @Nullable Command getNextCommand() {
     if (shadowsLegacyRule) {
-      return new DeleteLegacyRule(match);
+      return new DeleteRule(new FlowKey(0, match.getLegacyPriority(), match));
     }
     Claim unreleased = findUnreleasedClaim();
     boolean obsolete = settleInactiveClaims(unreleased != null);
     if (unreleased != null && forwardsRefusedMatch() && !isOverwriteRefused) {
-      return new AddRule(FlowRule.createDropRule(match, unreleased.record.createdRevision()));
+      return new AddRule(Pipeline.createDropRule(match, unreleased.record.createdRevision()));
     }
     Command command = null;
     if (unreleased != null && unreleased.record.phase() == ReservationRecord.Phase.ACTIVE) {
@@ -254,16 +254,23 @@ public class IngressEntry extends TableEntry {
     if (!(command instanceof AddRule) || lastCommandRefused) {
       if (unreleased != null && (obsolete || needsDropRule(unreleased.record, command))) {
         command =
-            getAddCommand(FlowRule.createDropRule(match, unreleased.record.createdRevision()));
+            getAddCommand(Pipeline.createDropRule(match, unreleased.record.createdRevision()));
       } else if (obsolete) {
-        command = hasLegacyPriority() ? new DeleteLegacyRule(match) : new DeleteRule(match);
-      } else if (unreleased != null && installed != null && installed.format() != Format.CURRENT) {
+        command =
+            new DeleteRule(
+                new FlowKey(
+                    0,
+                    hasLegacyPriority() ? match.getLegacyPriority() : match.getPriority(),
+                    match));
+      } else if (unreleased != null
+          && installed != null
+          && !installed.equals(table.getPipeline().convertRule(installed))) {
         // A new priority needs a free entry, so other changes must not wait for it. The meter is
         // converted first, since only an unconverted rule shows that one without a burst is ours.
         if (command == null
             || (!hasLegacyPriority()
                 && (lastCommandRefused || !table.getMeters().hasOtherBurst(getMeterId())))) {
-          command = getAddCommand(installed.withFormat(Format.CURRENT));
+          command = getAddCommand(table.getPipeline().convertRule(installed));
         }
       } else if (claims.isEmpty()) {
         table.removeIngressEntry(match, this);
@@ -293,10 +300,10 @@ public class IngressEntry extends TableEntry {
     if (installed != null
         && hasLegacyPriority()
         && installed.createdRevision() == rule.createdRevision()
-        && !installed.withFormat(Format.CURRENT).equals(rule)) {
+        && !table.getPipeline().convertRule(installed).equals(rule)) {
       return hasDropRule() && !awaitRefusedMatches()
           ? null
-          : new AddRule(rule.withFormat(Format.LEGACY_PRIORITY));
+          : new AddRule(rule.withPriority(match.getLegacyPriority()));
     }
     boolean takesNoNewPackets =
         installed != null
@@ -443,7 +450,8 @@ public class IngressEntry extends TableEntry {
       return meterChange;
     }
     return getAddCommand(
-        RuleLayout.getIngressRule(context.inventory().get(), record, path, meterId));
+        RuleLayout.getIngressRule(
+            table.getPipeline(), context.inventory().get(), record, path, meterId));
   }
 
   /** Returns the next step of giving a new meter to the rule that leads to {@code earlierPath}. */
@@ -456,7 +464,8 @@ public class IngressEntry extends TableEntry {
       return meterChange;
     }
     return getAddCommand(
-        RuleLayout.getIngressRule(context.inventory().get(), record, earlierPath, meterId));
+        RuleLayout.getIngressRule(
+            table.getPipeline(), context.inventory().get(), record, earlierPath, meterId));
   }
 
   private int reserveNextMeter() {
@@ -551,11 +560,11 @@ public class IngressEntry extends TableEntry {
       case AddRule add -> {
         isDropRuleRefused = false;
         sequenceLimit = NO_SEQUENCE_LIMIT;
-        shadowsLegacyRule = hasLegacyPriority() && add.rule().format() == Format.CURRENT;
+        shadowsLegacyRule = hasLegacyPriority() && add.rule().priority() == match.getPriority();
         replaceInstalled(add.rule());
         nextMeterId = add.rule().meterId() == nextMeterId ? 0 : nextMeterId;
       }
-      case DeleteLegacyRule _ when shadowsLegacyRule -> shadowsLegacyRule = false;
+      case DeleteRule _ when shadowsLegacyRule -> shadowsLegacyRule = false;
       default -> replaceInstalled(null);
     }
     updateOrder();
@@ -588,7 +597,7 @@ public class IngressEntry extends TableEntry {
   }
 
   private boolean hasLegacyPriority() {
-    return installed != null && installed.format() == Format.LEGACY_PRIORITY;
+    return installed != null && installed.priority() != match.getPriority();
   }
 
   /** See {@link IngressOrder}. No other match overlaps a binding label. */
@@ -628,11 +637,16 @@ public class IngressEntry extends TableEntry {
 
   private boolean isInstalled(ReservationRecord record, PathVersion path) {
     return installed != null
-        && installed
-            .withFormat(Format.CURRENT)
+        && table
+            .getPipeline()
+            .convertRule(installed)
             .equals(
                 RuleLayout.getIngressRule(
-                    context.inventory().get(), record, path, installed.meterId()));
+                    table.getPipeline(),
+                    context.inventory().get(),
+                    record,
+                    path,
+                    installed.meterId()));
   }
 
   private void replaceInstalled(@Nullable FlowRule rule) {

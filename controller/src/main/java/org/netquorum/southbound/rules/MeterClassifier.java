@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import org.netquorum.model.MeterIds;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage.Meter;
 
 /**
@@ -20,6 +21,7 @@ final class MeterClassifier {
   private final MeterTable previous;
   private final MeterTable current;
   private final SwitchContext context;
+  private final Pipeline pipeline;
   private final IntSet foreignRuleMeterIds = new IntOpenHashSet();
   private final Int2ObjectOpenHashMap<Usage> usagesByMeterId = new Int2ObjectOpenHashMap<>();
 
@@ -27,7 +29,12 @@ final class MeterClassifier {
    * {@code previous} has the meters that were ours before the listing; {@code current} is empty.
    */
   MeterClassifier(
-      TableContents listing, MeterTable previous, MeterTable current, SwitchContext context) {
+      TableContents listing,
+      MeterTable previous,
+      MeterTable current,
+      SwitchContext context,
+      Pipeline pipeline) {
+    this.pipeline = pipeline;
     this.listing = listing;
     this.previous = previous;
     this.current = current;
@@ -74,7 +81,7 @@ final class MeterClassifier {
       return false;
     }
     boolean isLegacyMeter =
-        hasLegacySettings(meter) && usage.rule().format() != FlowRule.Format.CURRENT;
+        hasLegacySettings(meter) && !usage.rule().equals(pipeline.convertRule(usage.rule()));
     if (current.isAllocatable(meterId)) {
       return isLegacyMeter && usage.entry().hasHolder();
     }

@@ -6,11 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteMplsDropRule;
-import org.netquorum.southbound.openflow.FlowMatch;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /**
  * The rule that drops MPLS packets whose label has no rule. A label has a meaning on one link or
@@ -25,21 +25,21 @@ final class MplsDropEntry extends TableEntry {
 
   private final Set<Integer> installedPriorities;
   private int targetPriority = NO_PRIORITY;
-  private @Nullable ForeignRule uncoveredRule;
+  private @Nullable FlowRule uncoveredRule;
 
   MplsDropEntry(Collection<Integer> listedPriorities) {
     installedPriorities = new HashSet<>(listedPriorities);
   }
 
-  void setForeignRules(List<ForeignRule> rules) {
+  void setForeignRules(List<FlowRule> rules) {
     int priority = selectPriority(rules);
     targetPriority = NO_PRIORITY;
     uncoveredRule = null;
-    for (ForeignRule rule : rules) {
-      if (rule.tableId() == 0 && !rule.isDropRule() && rule.matchesAnyEthernetType()) {
+    for (FlowRule rule : rules) {
+      if (rule.table() == 0 && !rule.isDropRule() && rule.match().ethType() == 0) {
         if (rule.priority() < priority) {
           targetPriority = priority;
-        } else if (rule.priority() < FlowMatch.MPLS_PRIORITY) {
+        } else if (rule.priority() < Pipeline.LABEL_PRIORITY) {
           uncoveredRule = rule;
         }
       }
@@ -47,11 +47,11 @@ final class MplsDropEntry extends TableEntry {
   }
 
   /** Avoids the priority of every foreign MPLS rule, which an addition could overwrite. */
-  private static int selectPriority(List<ForeignRule> rules) {
-    int maxPriority = FlowMatch.MPLS_PRIORITY - 1;
+  private static int selectPriority(List<FlowRule> rules) {
+    int maxPriority = Pipeline.LABEL_PRIORITY - 1;
     BitSet usedPriorities = new BitSet();
-    for (ForeignRule rule : rules) {
-      if (rule.tableId() == 0 && rule.matchesOnlyMpls()) {
+    for (FlowRule rule : rules) {
+      if (rule.table() == 0 && rule.match().isMpls()) {
         usedPriorities.set(rule.priority());
         maxPriority = rule.isDropRule() ? maxPriority : Math.min(maxPriority, rule.priority());
       }
@@ -60,7 +60,7 @@ final class MplsDropEntry extends TableEntry {
   }
 
   /** Returns a wildcard rule below our labels' rules that this rule cannot precede, or null. */
-  @Nullable ForeignRule getUncoveredRule() {
+  @Nullable FlowRule getUncoveredRule() {
     return uncoveredRule;
   }
 
@@ -76,11 +76,11 @@ final class MplsDropEntry extends TableEntry {
   @Override
   @Nullable Command getNextCommand() {
     if (targetPriority != NO_PRIORITY && !installedPriorities.contains(targetPriority)) {
-      return new AddMplsDropRule(targetPriority);
+      return new AddRule(Pipeline.createMplsDropRule(targetPriority));
     }
     for (int priority : installedPriorities) {
       if (priority != targetPriority) {
-        return new DeleteMplsDropRule(priority);
+        return new DeleteRule(Pipeline.createMplsDropRule(priority).getKey());
       }
     }
     return null;
@@ -88,10 +88,10 @@ final class MplsDropEntry extends TableEntry {
 
   @Override
   void onSucceeded(Command command) {
-    if (command instanceof AddMplsDropRule add) {
-      installedPriorities.add(add.priority());
-    } else if (command instanceof DeleteMplsDropRule delete) {
-      installedPriorities.remove(delete.priority());
+    if (command instanceof AddRule add) {
+      installedPriorities.add(add.rule().priority());
+    } else if (command instanceof DeleteRule delete) {
+      installedPriorities.remove(delete.key().priority());
     }
   }
 }

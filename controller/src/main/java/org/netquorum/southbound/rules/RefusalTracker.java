@@ -15,13 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
-import org.netquorum.southbound.openflow.ControllerMessage.AddMplsDropRule;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
-import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.rules.TableEntry.Stage;
 import org.netquorum.southbound.session.OwnedSwitch;
@@ -70,6 +69,7 @@ final class RefusalTracker {
   void addRefusal(TableEntry entry, Command command, ErrorReply error, long nowNanos) {
     SwitchCondition condition =
         switch (command) {
+          case AddRule add when Pipeline.isMplsDropRule(add.rule()) -> REFUSED_REQUEST;
           // The port or match of one reservation must not close the switch to all others.
           case AddRule _ when !error.isInvalidValue() || entry instanceof Probe -> REFUSED_RULE;
           case AddMeter _, ModifyMeter _ -> REFUSED_METER;
@@ -78,7 +78,6 @@ final class RefusalTracker {
     String subject =
         switch (command) {
           case AddRule _ -> "a rule";
-          case AddMplsDropRule _ -> "the drop rule for unknown labels";
           case AddMeter _, ModifyMeter _ -> "a meter";
           default -> "a deletion";
         };
@@ -189,7 +188,7 @@ final class RefusalTracker {
       int[] links = inventory.getOutgoingLinks(owned.getIndex());
       int port = links.length == 0 ? FlowRule.LOCAL_PORT : inventory.getSourcePort(links[0]);
       return new AddRule(
-          new FlowRule(FlowMatch.ofLabel(port, PROBE_IN_LABEL), 0, 0, PROBE_OUT_LABEL, port));
+          table.getPipeline().createHopRule(port, PROBE_IN_LABEL, 0, PROBE_OUT_LABEL, port));
     }
 
     private Command createMeterCommand() {
@@ -214,7 +213,7 @@ final class RefusalTracker {
 
     @Override
     void onSucceeded(Command command) {
-      nextCommand = command instanceof AddRule add ? new DeleteRule(add.rule().match()) : null;
+      nextCommand = command instanceof AddRule add ? new DeleteRule(add.rule().getKey()) : null;
       if (command instanceof AddMeter add) {
         table.getMeters().setRate(add.meterId(), add.rateKbps());
         table.releaseMeter(add.meterId());

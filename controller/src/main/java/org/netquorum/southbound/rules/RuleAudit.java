@@ -9,7 +9,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.ForeignRule;
 import org.netquorum.southbound.openflow.RulePage;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.session.SwitchSession;
@@ -34,7 +33,7 @@ public final class RuleAudit {
   private final SwitchSession session;
   private final RuleTable rules;
   private final ForeignRuleAudit foreignAudit;
-  private List<ForeignRule> foreignRules = new ArrayList<>();
+  private List<FlowRule> foreignRules = new ArrayList<>();
   private int remainingTicks;
   private int requestXid = SwitchSession.NO_XID;
   private final ArrayDeque<RulePage> smallPages = new ArrayDeque<>(0);
@@ -140,13 +139,14 @@ public final class RuleAudit {
     if (xid != requestXid || xid == SwitchSession.NO_XID) {
       return false;
     }
-    if (!part.unrecognizedRules().isEmpty()
-        || !part.rules().stream().allMatch(rules::isKnownRule)) {
+    TableContents page = new TableContents();
+    page.add(part, _ -> true);
+    if (!page.unrecognizedRules.isEmpty() || !page.rules.stream().allMatch(rules::isKnownRule)) {
       return true;
     }
-    part.rules().forEach(unlistedRules::remove);
-    foreignRules.addAll(part.foreignRules());
-    listedMplsDropPriorities.addAll(part.mplsDropPriorities());
+    page.rules.forEach(unlistedRules::remove);
+    foreignRules.addAll(page.foreignRules);
+    listedMplsDropPriorities.addAll(page.mplsDropPriorities);
     if (foreignRules.size() > TableContents.MAX_ENTRY_COUNT) {
       return true;
     }

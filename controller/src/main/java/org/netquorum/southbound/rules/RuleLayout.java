@@ -8,6 +8,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /** Derives the flow rules of a reservation. Hop {@code i} is the target of the path's link i. */
 public final class RuleLayout {
@@ -29,8 +30,12 @@ public final class RuleLayout {
   }
 
   static FlowRule getIngressRule(
-      Inventory inventory, ReservationRecord record, PathVersion path, int meterId) {
-    return new FlowRule(
+      Pipeline pipeline,
+      Inventory inventory,
+      ReservationRecord record,
+      PathVersion path,
+      int meterId) {
+    return pipeline.createIngressRule(
         getIngressMatch(record),
         record.createdRevision(),
         meterId,

@@ -15,9 +15,11 @@ import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.IngressGate;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.wire.HopId;
 
@@ -33,6 +35,7 @@ public final class RuleTable {
   private IngressOrder ingressOrder = new IngressOrder();
   private RefusedMatchGuard refusedMatches = new RefusedMatchGuard();
   private MplsDropEntry mplsDrop = new MplsDropEntry(List.of());
+  private Pipeline pipeline = new Pipeline(Dialect.STANDARD, Pipeline.DEFAULT_HANDOFF_TABLE);
   private MeterTable meters;
   private @Nullable CommandWriter writer;
   private boolean hasOmittedRules;
@@ -123,7 +126,11 @@ public final class RuleTable {
    * the barrier reply, when the match already has the rule of another reservation.
    */
   public boolean isRemovalExpected(SwitchMessage.RuleRemoved removed) {
-    TableEntry entry = findEntry(removed.match());
+    FlowKey key = removed.key();
+    TableEntry entry =
+        key.match().isReservationMatch() && key.equals(Pipeline.getKey(key.match()))
+            ? findEntry(key.match())
+            : null;
     return entry == null
         || !entry.needsCookie(removed.createdRevision())
         || (writer != null
@@ -166,7 +173,8 @@ public final class RuleTable {
   }
 
   /** Records {@code actual} as the state of the switch, and queues the difference. */
-  public void attach(CommandWriter newWriter, TableContents actual) {
+  public void attach(CommandWriter newWriter, TableContents actual, Pipeline newPipeline) {
+    pipeline = newPipeline;
     writer = newWriter;
     hasOmittedRules = actual.hasOmittedRules;
     attachNanos = context.scheduler().getNanos();
@@ -180,7 +188,8 @@ public final class RuleTable {
     }
     MeterTable previousMeters = meters;
     meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
-    MeterClassifier classifier = new MeterClassifier(actual, previousMeters, meters, context);
+    MeterClassifier classifier =
+        new MeterClassifier(actual, previousMeters, meters, context, pipeline);
     for (IngressEntry entry : ingresses.values()) {
       FlowRule rule = entry.getInstalledRule();
       if (rule != null) {
@@ -188,9 +197,9 @@ public final class RuleTable {
       }
     }
     classifier.classifyMeters();
-    unrecognizedRuleCount =
-        actual.unrecognizedRules.stream().filter(rule -> rule.tableId() == 0).count();
-    actual.unrecognizedRules.forEach(deletion -> newWriter.enqueue(new Deletion(deletion)));
+    unrecognizedRuleCount = actual.unrecognizedRules.size();
+    actual.unrecognizedRules.forEach(
+        rule -> newWriter.enqueue(new Deletion(new ControllerMessage.DeleteRule(rule.getKey()))));
     mplsDrop = new MplsDropEntry(actual.mplsDropPriorities);
     updateMplsDrop(actual.foreignRules);
     hops.values().forEach(newWriter::enqueueAfterListing);
@@ -203,7 +212,7 @@ public final class RuleTable {
   }
 
   /** {@code foreignRules} must include all those of table 0. */
-  void updateMplsDrop(List<ForeignRule> foreignRules) {
+  void updateMplsDrop(List<FlowRule> foreignRules) {
     mplsDrop.setForeignRules(
         context.inventory().get().isSwitchRemoved(switchIndex) ? List.of() : foreignRules);
     if (mplsDrop.getNextCommand() != null) {
@@ -271,6 +280,10 @@ public final class RuleTable {
   /** Until this time, an earlier owner or session may have changed any rule. */
   long getAttachNanos() {
     return attachNanos;
+  }
+
+  Pipeline getPipeline() {
+    return pipeline;
   }
 
   SwitchContext getContext() {
@@ -343,7 +356,7 @@ public final class RuleTable {
     /** A repair may need the table entry of an unrecognized rule. */
     @Override
     boolean isUrgent() {
-      return command instanceof ControllerMessage.DeleteUnrecognizedRule;
+      return command instanceof ControllerMessage.DeleteRule;
     }
 
     @Override
@@ -356,8 +369,7 @@ public final class RuleTable {
       command = null;
       if (executed instanceof ControllerMessage.DeleteMeter deletion) {
         meters.free(deletion.meterId());
-      } else if (executed instanceof ControllerMessage.DeleteUnrecognizedRule deletion
-          && deletion.tableId() == 0) {
+      } else if (executed instanceof ControllerMessage.DeleteRule) {
         unrecognizedRuleCount--;
       }
     }

@@ -5,10 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteUnrecognizedRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.ForeignRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
 
 /** The rules and meters that a switch listed, collected from the parts of its replies. */
@@ -16,8 +15,8 @@ public final class TableContents {
   public static final int MAX_ENTRY_COUNT = 4_000_000;
 
   final List<FlowRule> rules = new ArrayList<>();
-  final List<DeleteUnrecognizedRule> unrecognizedRules = new ArrayList<>();
-  public final List<ForeignRule> foreignRules = new ArrayList<>();
+  final List<FlowRule> unrecognizedRules = new ArrayList<>();
+  public final List<FlowRule> foreignRules = new ArrayList<>();
   final List<Integer> mplsDropPriorities = new ArrayList<>();
   final List<SwitchMessage.Meter> meters = new ArrayList<>();
 
@@ -27,12 +26,19 @@ public final class TableContents {
   boolean hasOmittedRules;
 
   public void add(SwitchMessage.Rules part, Predicate<FlowRule> isKept) {
-    int expectedCount = rules.size() + part.rules().size();
-    part.rules().stream().filter(isKept).forEach(rules::add);
-    hasOmittedRules |= rules.size() < expectedCount;
-    unrecognizedRules.addAll(part.unrecognizedRules());
-    foreignRules.addAll(part.foreignRules());
-    mplsDropPriorities.addAll(part.mplsDropPriorities());
+    for (FlowRule rule : part.rules()) {
+      if (!rule.isOwn()) {
+        foreignRules.add(rule);
+      } else if (Pipeline.isMplsDropRule(rule)) {
+        mplsDropPriorities.add(rule.priority());
+      } else if (!Pipeline.isReservationKey(rule.getKey())) {
+        unrecognizedRules.add(rule);
+      } else if (isKept.test(rule)) {
+        rules.add(rule);
+      } else {
+        hasOmittedRules = true;
+      }
+    }
   }
 
   public void add(SwitchMessage.Meters part) {

@@ -309,7 +309,7 @@ final class MasterSession {
       hasDeletedSurplusRules = false;
       owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
-      owned.getRules().attach(writer, actual);
+      owned.getRules().attach(writer, actual, session.getPipeline());
       writer.runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       writer.scheduleFlush();
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());

@@ -8,6 +8,7 @@ import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -54,6 +55,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private State state = State.AWAITING_HELLO;
   private @Nullable MasterSession master;
   private Dialect dialect = Dialect.STANDARD;
+  private int tableCount;
   private long dpid;
   private long lastReadGeneration = UNDEFINED_GENERATION;
   private long initialGeneration = UNDEFINED_GENERATION;
@@ -104,6 +106,10 @@ public final class SwitchSession implements SwitchConnection.Handler {
     int xid = send(request);
     pendingRequests.add(new PendingRequest(xid, request, replyHandler));
     return xid;
+  }
+
+  public Pipeline getPipeline() {
+    return Pipeline.forSwitch(dialect, tableCount, Pipeline.DEFAULT_HANDOFF_TABLE);
   }
 
   Dialect getDialect() {
@@ -300,6 +306,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
       }
       state = State.IDENTIFIED;
       dpid = features.dpid();
+      tableCount = features.tableCount();
       registry.onIdentified(this, dpid);
       if (master == null) {
         becomeStandby();

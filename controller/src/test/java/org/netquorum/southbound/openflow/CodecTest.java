@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
@@ -75,12 +76,13 @@ class CodecTest {
   private static final OFFactory FACTORY = OFFactories.getFactory(OFVersion.OF_13);
   private static final U64 COOKIE = U64.of(0x4e51_0000_0000_002aL);
   private static final FlowRule IPV4_INGRESS =
-      new FlowRule(new FlowMatch(3, 0, 100, 0x0a000001, 32, 0xc0a80000, 16), 42, 7, 16, 2);
-  private static final FlowRule EGRESS = new FlowRule(FlowMatch.ofLabel(1, 17), 42, 0, 0, 1);
+      TestRules.createRule(new FlowMatch(3, 0, 100, 0x0a000001, 32, 0xc0a80000, 16), 42, 7, 16, 2);
+  private static final FlowRule EGRESS =
+      TestRules.createRule(FlowMatch.ofLabel(1, 17), 42, 0, 0, 1);
 
   private static OFMessage encode(ControllerMessage message) throws Exception {
     ByteBuf buffer = Unpooled.buffer();
-    MessageEncoder.encode(5, message, Dialect.STANDARD, buffer);
+    MessageEncoder.encode(5, message, buffer);
     OFMessage parsed = OFFactories.getGenericReader().readFrom(buffer);
     assertFalse(buffer.isReadable());
     assertEquals(5, parsed.getXid());
@@ -90,12 +92,11 @@ class CodecTest {
   private static SwitchMessage decode(OFMessage message) {
     ByteBuf buffer = Unpooled.buffer();
     message.writeTo(buffer);
-    return MessageDecoder.decode(buffer.slice(), Dialect.STANDARD);
+    return MessageDecoder.decode(buffer.slice());
   }
 
   private static SwitchMessage decodeHex(String hex) {
-    return MessageDecoder.decode(
-        Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)), Dialect.STANDARD);
+    return MessageDecoder.decode(Unpooled.wrappedBuffer(HexFormat.of().parseHex(hex)));
   }
 
   private static OFFlowStatsEntry.Builder listRule(FlowRule rule) throws Exception {
@@ -172,7 +173,7 @@ class CodecTest {
   @Test
   void deletionIsStrictAndLimitedToOurCookie() throws Exception {
     OFFlowDeleteStrict delete =
-        (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteRule(EGRESS.match()));
+        (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteRule(EGRESS.getKey()));
     assertEquals(listRule(EGRESS).getMatch(), delete.getMatch());
     assertEquals(listRule(EGRESS).getPriority(), delete.getPriority());
     assertEquals(COOKIE.applyMask(delete.getCookieMask()), delete.getCookie());
@@ -237,7 +238,7 @@ class CodecTest {
         FACTORY
             .buildFlowStatsRequest()
             .setXid(5)
-            .setTableId(TableId.of(0))
+            .setTableId(TableId.ALL)
             .setOutGroup(OFGroup.ANY)
             .setCookie(U64.of(0x4e51L << 48 | 3))
             .setCookieMask(U64.of(0xffffL << 48 | 7))
@@ -254,13 +255,14 @@ class CodecTest {
   @Test
   void everyRuleOfTheLayoutIsReadBackUnchanged() throws Exception {
     List<FlowRule> rules = new ArrayList<>(List.of(IPV4_INGRESS, EGRESS));
-    rules.add(FlowRule.createDropRule(IPV4_INGRESS.match(), 42));
-    rules.add(new FlowRule(FlowMatch.ofLabel(0, 1 << 19), 42, 1, 99, 4));
-    rules.add(new FlowRule(FlowMatch.ofLabel(2, 16), 42, 0, 0, FlowRule.LOCAL_PORT));
+    rules.add(Pipeline.createDropRule(IPV4_INGRESS.match(), 42));
+    rules.add(TestRules.createRule(FlowMatch.ofLabel(0, 1 << 19), 42, 1, 99, 4));
+    rules.add(TestRules.createRule(FlowMatch.ofLabel(2, 16), 42, 0, 0, FlowRule.LOCAL_PORT));
     for (int length = 0; length <= 32; length++) {
       int address = (int) (-1L << (32 - length));
       rules.add(
-          new FlowRule(new FlowMatch(0, 0, 0, address, length, address, length), 1, 1, 16, 2));
+          TestRules.createRule(
+              new FlowMatch(0, 0, 0, address, length, address, length), 1, 1, 16, 2));
     }
     for (FlowRule rule : rules) {
       assertEquals(List.of(rule), decodeRules(listRule(rule)).rules());
@@ -276,9 +278,13 @@ class CodecTest {
             listRule(EGRESS)
                 .setInstructions(List.of(applyActions(FACTORY.actions().output(OFPort.of(2), 0)))),
             listRule(EGRESS).setMatch(arp).setPriority(3).setTableId(TableId.of(2)));
-    assertEquals(List.of(7), rules.foreignRules().stream().map(ForeignRule::meterId).toList());
-    assertEquals(List.of(new FlowRule(EGRESS.match(), 42, 0, 0, 0)), rules.rules());
-    OFFlowDeleteStrict delete = (OFFlowDeleteStrict) encode(rules.unrecognizedRules().getFirst());
+    assertEquals(List.of(false, true, true), rules.rules().stream().map(FlowRule::isOwn).toList());
+    assertEquals(7, rules.rules().getFirst().meterId());
+    assertEquals(EGRESS.getKey(), rules.rules().get(1).getKey());
+    assertNotEquals(EGRESS, TestRules.PIPELINE.convertRule(rules.rules().get(1)));
+    FlowKey key = rules.rules().getLast().getKey();
+    assertFalse(Pipeline.isReservationKey(key));
+    OFFlowDeleteStrict delete = (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteRule(key));
     assertEquals(arp, delete.getMatch());
     assertEquals(3, delete.getPriority());
     assertEquals(TableId.of(2), delete.getTableId());
@@ -294,7 +300,8 @@ class CodecTest {
             .setMatch(listRule(EGRESS).getMatch());
     assertEquals(SwitchMessage.Signal.OTHER, decode(removed.build()));
     assertEquals(
-        new SwitchMessage.RuleRemoved(EGRESS.match(), 42),
+        new SwitchMessage.RuleRemoved(
+            EGRESS.getKey(), COOKIE.getValue(), SwitchMessage.RuleRemoved.Reason.DELETE),
         decode(removed.setCookie(COOKIE).build()));
   }
 
@@ -362,11 +369,12 @@ class CodecTest {
   @Test
   void handshakeRolesAndErrorsAreDecoded() {
     assertEquals(
-        new SwitchMessage.Features(-2, 3),
+        new SwitchMessage.Features(-2, 3, 254),
         decode(
             FACTORY
                 .buildFeaturesReply()
                 .setDatapathId(DatapathId.of(-2))
+                .setNTables((short) 254)
                 .setAuxiliaryId(OFAuxId.of(3))
                 .build()));
     assertEquals(
@@ -423,8 +431,9 @@ class CodecTest {
   @Test
   void openVSwitchEgressEqualsTheEncodingOfOvsOfctl() {
     ByteBuf instructions = Unpooled.buffer();
-    RuleCodec.writeInstructions(
-        new FlowRule(EGRESS.match(), 42, 0, 0, 2), Dialect.OPEN_VSWITCH, instructions);
+    InstructionCodec.writeInstructions(
+        new Pipeline(Dialect.OPEN_VSWITCH, 100).createHopRule(1, 17, 42, 0, 2).instructions(),
+        instructions);
     // push:vlan_tci,set_field:0->vlan_tci,clone(decap()),pop:vlan_tci,pop_mpls:0x0800,output:2
     assertEquals(
         "0004008000000000ffff001800002320001b0000000008020010000000000000"
@@ -435,28 +444,25 @@ class CodecTest {
   }
 
   @Test
-  void pushAndPopOfAnotherDialectAreReadAsLegacyActions() {
+  void rulesOfAnotherDialectOrOfTheFirstReleaseAreConverted() {
     for (FlowRule rule : List.of(IPV4_INGRESS, EGRESS)) {
-      for (Dialect written : Dialect.values()) {
-        for (Dialect expected : Dialect.values()) {
-          ByteBuf instructions = Unpooled.buffer();
-          RuleCodec.writeInstructions(rule, written, instructions);
-          assertEquals(
-              written == expected ? rule : rule.withFormat(FlowRule.Format.LEGACY_ACTIONS),
-              RuleCodec.readRule(rule.match(), 42, expected, instructions));
-        }
-      }
+      FlowRule nicira =
+          new Pipeline(Dialect.OPEN_VSWITCH, 100).convertRule(TestRules.toLegacyRule(rule));
+      assertNotEquals(rule, nicira);
+      assertEquals(rule, TestRules.PIPELINE.convertRule(nicira));
+      ByteBuf instructions = Unpooled.buffer();
+      InstructionCodec.writeInstructions(nicira.instructions(), instructions);
+      assertEquals(nicira.instructions(), InstructionCodec.readInstructions(instructions));
     }
   }
 
   @Test
   void ruleAtTheLegacyPriorityIsRecognizedAndDeletedThere() throws Exception {
     int priority = 30_000 + (16 * 33 + 32) * 4 + 3;
-    assertEquals(
-        List.of(IPV4_INGRESS.withFormat(FlowRule.Format.LEGACY_PRIORITY)),
-        decodeRules(listRule(IPV4_INGRESS).setPriority(priority)).rules());
-    var delete =
-        (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteLegacyRule(IPV4_INGRESS.match()));
+    FlowRule listed = decodeRules(listRule(IPV4_INGRESS).setPriority(priority)).rules().getFirst();
+    assertTrue(Pipeline.isReservationKey(listed.getKey()));
+    assertEquals(IPV4_INGRESS, TestRules.PIPELINE.convertRule(listed));
+    var delete = (OFFlowDeleteStrict) encode(new ControllerMessage.DeleteRule(listed.getKey()));
     assertEquals(priority, delete.getPriority());
   }
 
@@ -473,15 +479,17 @@ class CodecTest {
   }
 
   private static boolean shadowsIngress(int priority, Match.Builder match) {
-    return decodeRules(
-            FACTORY
-                .buildFlowStatsEntry()
-                .setTableId(TableId.ZERO)
-                .setPriority(priority)
-                .setMatch(match.build()))
-        .foreignRules()
-        .getFirst()
-        .shadows(IPV4_INGRESS.match());
+    FlowRule rule =
+        decodeRules(
+                FACTORY
+                    .buildFlowStatsEntry()
+                    .setTableId(TableId.ZERO)
+                    .setPriority(priority)
+                    .setMatch(match.build()))
+            .rules()
+            .getFirst();
+    return rule.priority() >= IPV4_INGRESS.priority()
+        && rule.match().overlaps(IPV4_INGRESS.match());
   }
 
   private static Match.Builder matchIpv4() {
@@ -522,7 +530,7 @@ class CodecTest {
         FACTORY
             .buildAggregateStatsRequest()
             .setXid(5)
-            .setTableId(TableId.ZERO)
+            .setTableId(TableId.ALL)
             .setOutGroup(OFGroup.ANY)
             .setCookie(U64.of(0x4e51L << 48))
             .setCookieMask(U64.of(0xffffL << 48))

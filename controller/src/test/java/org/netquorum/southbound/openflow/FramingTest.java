@@ -51,9 +51,10 @@ class FramingTest implements SwitchConnection.Handler {
   private static List<byte[]> createValidMessages() {
     ByteBuf flow = Unpooled.buffer().writeZero(48);
     FlowRule rule =
-        new FlowRule(new FlowMatch(3, 0, 9, 0x0a000001, 32, 0x0b000000, 8), 4, 7, 16, 2);
-    RuleCodec.writeMatch(rule.match(), flow);
-    RuleCodec.writeInstructions(rule, Dialect.OPEN_VSWITCH, flow);
+        new Pipeline(Dialect.OPEN_VSWITCH, 100)
+            .createIngressRule(new FlowMatch(3, 0, 9, 0x0a000001, 32, 0x0b000000, 8), 4, 7, 16, 2);
+    MatchCodec.writeMatch(rule.match(), flow);
+    InstructionCodec.writeInstructions(rule.instructions(), flow);
     flow.setShort(0, flow.writerIndex()).setShort(12, rule.match().getPriority());
     flow.setLong(24, WireFormat.COOKIE_MARKER);
     return List.of(
@@ -159,7 +160,7 @@ class FramingTest implements SwitchConnection.Handler {
         mutated[random.nextInt(length)] = (byte) random.nextInt(random.nextBoolean() ? 32 : 256);
       }
       try {
-        MessageDecoder.decode(Unpooled.wrappedBuffer(mutated), Dialect.OPEN_VSWITCH);
+        MessageDecoder.decode(Unpooled.wrappedBuffer(mutated));
       } catch (CorruptedFrameException expected) {
         rejectedCount++;
       }

@@ -1,0 +1,5 @@
+/** Finds the rules of other writers in netquorum's tables, and moves them to the handoff table. */
+@NullMarked
+package org.netquorum.southbound.foreign;
+
+import org.jspecify.annotations.NullMarked;

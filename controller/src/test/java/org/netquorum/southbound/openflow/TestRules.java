@@ -1,0 +1,37 @@
+package org.netquorum.southbound.openflow;
+
+import java.util.List;
+
+/** Builds the rules that tests put on a switch of the standard dialect. */
+public final class TestRules {
+  public static final Pipeline PIPELINE =
+      new Pipeline(Dialect.STANDARD, Pipeline.DEFAULT_HANDOFF_TABLE);
+
+  private TestRules() {}
+
+  /** Creates an ingress, transit or egress rule. */
+  public static FlowRule createRule(
+      FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
+    return PIPELINE.createIngressRule(match, createdRevision, meterId, outLabel, outPort);
+  }
+
+  /** Creates a rule of another writer with {@code actions=NORMAL}. */
+  public static FlowRule createForeignRule(int table, int priority, long cookie, FlowMatch match) {
+    Instruction normal = new Instruction.ApplyActions(new Action.Output(0xfffffffa));
+    return new FlowRule(table, priority, match, cookie, List.of(normal), 0, 0, 0);
+  }
+
+  /** Returns {@code rule} as release 0.1.0 wrote it: at a lower priority, and without a queue. */
+  public static FlowRule toLegacyRule(FlowRule rule) {
+    Instruction actions =
+        new Instruction.ApplyActions(
+            rule.getActions().stream()
+                .filter(action -> !(action instanceof Action.SetQueue))
+                .toList());
+    return rule.withPriority(rule.match().getLegacyPriority())
+        .withInstructions(
+            rule.meterId() == 0
+                ? List.of(actions)
+                : List.of(new Instruction.Meter(rule.meterId()), actions));
+  }
+}
