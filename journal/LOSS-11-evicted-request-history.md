@@ -1,5 +1,7 @@
 # LOSS-11: requests that outlive the history (partly fixed)
 
+The remainder was fixed later; see request-memory.md.
+
 **Found by** an independent model tester of earlier bug reports.
 
 **How it showed.** After 17 s of releases that changed nothing, retries took effect twice, and a cancelled reserve was created.

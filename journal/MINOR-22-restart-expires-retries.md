@@ -1,5 +1,7 @@
 # MINOR-22: recent retries never settle after a restart of all controllers (partly fixed)
 
+The remainder was fixed later by the logged time; see request-memory.md.
+
 **Found by** an independent model tester of request histories.
 
 **How it showed.** In a cluster with over 524,288 earlier writes, all controllers restarted. Each then answered a retry with `retry_age_ms` 8400 with `OUTCOME_UNKNOWN`, although no write had followed the lost first attempt.

@@ -122,7 +122,7 @@ public final class ControllerAssembly {
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);
     QuorumProblems quorum = new QuorumProblems(log, health, this::areTokensCurrent);
-    reservationState = new ReservationStateMachine(config.id());
+    reservationState = new ReservationStateMachine(config.id(), environment.getRequestLimits());
     readiness = new Readiness(log, quorum, reservationState, stateThread);
     view =
         new NetworkView(
@@ -244,6 +244,7 @@ public final class ControllerAssembly {
             environment.createRandom());
     log.setTokenValidator(tokens::isTokenValid);
     admission.setTokenValidator(tokens::isTokenValid);
+    admission.setTokenCount(tokens::getTokenCount);
     networkMonitor =
         new NetworkMonitor(
             reservationState::getInventory,

@@ -1,5 +1,6 @@
 package org.netquorum.server;
 
+import org.netquorum.reservation.state.RequestLimits;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -49,6 +50,8 @@ public interface ControllerEnvironment {
   InstantSource getWallClock();
 
   long getMaxHeapBytes();
+
+  RequestLimits getRequestLimits();
 
   ConsensusOptions getConsensusOptions();
 }

@@ -1,5 +1,6 @@
 package org.netquorum.server;
 
+import org.netquorum.reservation.state.RequestLimits;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -149,6 +150,11 @@ final class ProcessEnvironment implements ControllerEnvironment {
   @Override
   public InstantSource getWallClock() {
     return InstantSource.system();
+  }
+
+  @Override
+  public RequestLimits getRequestLimits() {
+    return RequestLimits.DEFAULT;
   }
 
   @Override

@@ -35,6 +35,11 @@ record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
     return source == null || tokenId == 0 || source.isTokenValid(tokenId);
   }
 
+  /** Callable from any thread. */
+  int getTokenCount() {
+    return source == null ? 0 : source.getTokenCount();
+  }
+
   /** Runs before the log starts. {@code store} is null without credentials. */
   static TokenModule start(
       @Nullable TokenStore store,

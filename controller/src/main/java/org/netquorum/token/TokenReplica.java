@@ -158,6 +158,12 @@ public final class TokenReplica implements TokenSource {
     return table != null && table.containsTokenId(tokenId);
   }
 
+  /** Returns the number of tokens in the applied log. Callable from any thread. */
+  public int getTokenCount() {
+    TokenTable table = logTable;
+    return table == null ? 0 : table.getState().getTokensCount();
+  }
+
   /** Returns whether the applied log has tokens, and lacks no change that this controller knows. */
   boolean isAppliedTableNewest() {
     TokenTable appliedTable = stateMachine.getTable();

@@ -56,10 +56,8 @@ final class FencedWriter {
     boolean isDelayed = delayedFence != null;
     WriteFence fence = isDelayed ? delayedFence : takeFence();
     delayedFence = null;
-    long sequenceBeforeRequest =
-        sequencesByNanos
-            .floorEntry(fence.nanos() - request.retryAgeMillis() * 1_000_000)
-            .getValue();
+    long firstSentNanos = fence.nanos() - request.retryAgeMillis() * 1_000_000;
+    long sequenceBeforeRequest = sequencesByNanos.floorEntry(firstSentNanos).getValue();
     CompletableFuture<Optional<ReservationView>> attempt = new CompletableFuture<>();
     reply.whenComplete((_, _) -> attempt.cancel(false));
     attempt.whenComplete((view, failure) -> {
@@ -77,7 +75,7 @@ final class FencedWriter {
     manager.submitWrite(
         client,
         request,
-        new WriteStart(fence, sequenceBeforeRequest, scheduler.getNanos(), !omitsRequestId, callId),
+        new WriteStart(fence, sequenceBeforeRequest, firstSentNanos, scheduler.getNanos(), !omitsRequestId, callId),
         attempt);
   }
 }

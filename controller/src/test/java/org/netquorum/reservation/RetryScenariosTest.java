@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.model.ExpectedFailures;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -124,9 +123,7 @@ class RetryScenariosTest {
     cluster.advanceMillis(20_000);
     assertEquals("200 Mbit/s", retryResizeAfterRestart(11, 200, /* coversRetryAge= */ true));
 
-    String outcome = retryResizeAfterRestart(12, 300, /* coversRetryAge= */ false);
-    ExpectedFailures.expectFailure(
-        "MINOR-22", "but was: <OUTCOME_UNKNOWN>", () -> assertEquals("300 Mbit/s", outcome));
+    assertEquals("300 Mbit/s", retryResizeAfterRestart(12, 300, /* coversRetryAge= */ false));
   }
 
   /**
@@ -149,21 +146,20 @@ class RetryScenariosTest {
             () -> false);
     WriteFence fence = cluster.takeFence();
     long callId = requestId + 100;
-    long sequence =
+    var attempt =
         new CallFences.Attempt(
                 fence,
                 FenceSource.WITHOUT_LOG,
                 callId,
                 fence.nanos(),
                 fence.nanos(),
-                coversRetryAge)
-            .getSequenceBeforeRequest(request.retryAgeMillis());
+                coversRetryAge);
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
     ReservationManager manager = cluster.replicas.getFirst().manager;
     manager.submitWrite(
         ClientId.LOCAL,
         request,
-        new WriteStart(fence, sequence, fence.nanos(), true, callId),
+        new WriteStart(fence, attempt.getSequenceBeforeRequest(request.retryAgeMillis()), attempt.getFirstSentNanos(request.retryAgeMillis()), fence.nanos(), true, callId),
         reply);
     try {
       return cluster.await(reply).orElseThrow().record().bandwidthMbps() + " Mbit/s";

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -85,6 +86,7 @@ final class ScriptedCluster {
   private long sequence;
   private long lastIndex;
   private final FlowCacheLag flowCacheLag;
+  private final RequestLimits requestLimits;
   private int inlineTaskCount;
 
   /** Starts a write within {@code submit}, so that a test controls which events follow it. */
@@ -123,7 +125,7 @@ final class ScriptedCluster {
 
     Replica(int id) {
       this.id = id;
-      state = new ReservationStateMachine(id);
+      state = new ReservationStateMachine(id, requestLimits);
       manager =
           new ReservationManager(
               this,
@@ -262,7 +264,12 @@ final class ScriptedCluster {
   }
 
   ScriptedCluster(FlowCacheLag flowCacheLag, String... links) {
+    this(flowCacheLag, RequestLimits.DEFAULT, links);
+  }
+
+  ScriptedCluster(FlowCacheLag flowCacheLag, RequestLimits requestLimits, String... links) {
     this.flowCacheLag = flowCacheLag;
+    this.requestLimits = requestLimits;
     for (int id = 1; id <= 3; id++) {
       replicas.add(new Replica(id));
     }

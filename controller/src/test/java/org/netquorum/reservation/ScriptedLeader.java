@@ -31,6 +31,10 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
   record Entry(long index, long[] keys, ByteString body) {}
 
   final ArrayDeque<Entry> uncommittedEntries = new ArrayDeque<>();
+
+  /** The part of the clock's time that is due to steps of the wall clock. */
+  long wallClockStepNanos;
+
   private final Scheduler clock;
   private final BiConsumer<Long, ByteString> onCommit;
   private final BiConsumer<Integer, Long> onShed;
@@ -157,6 +161,11 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
   @Override
   public long getNanos() {
     return clock.getNanos();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return clock.getNanos() - wallClockStepNanos;
   }
 
   @Override

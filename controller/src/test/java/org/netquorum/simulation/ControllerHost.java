@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.reservation.state.RequestLimits;
 import io.grpc.BindableService;
 import io.grpc.ServerMethodDefinition;
 import java.io.IOException;
@@ -337,6 +338,11 @@ public final class ControllerHost {
     @Override
     public InstantSource getWallClock() {
       return () -> START_TIME.plusNanos(deployment.getNanos());
+    }
+
+    @Override
+    public RequestLimits getRequestLimits() {
+      return settings.requestLimits();
     }
 
     @Override

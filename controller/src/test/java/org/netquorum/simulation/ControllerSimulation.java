@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.reservation.state.RequestLimits;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,8 +56,12 @@ public final class ControllerSimulation {
   private boolean faultPhase = true;
 
   private ControllerSimulation(long seed, PrintStream traceOutput) {
+    this(seed, traceOutput, RequestLimits.DEFAULT);
+  }
+
+  private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits) {
     random = new SplittableRandom(seed).split();
-    deployment = new SimulatedDeployment(drawSettings(random, selectFlowCacheLag(seed)), random);
+    deployment = new SimulatedDeployment(drawSettings(random, selectFlowCacheLag(seed), requestLimits), random);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     if (traceOutput == null) {
@@ -79,6 +84,11 @@ public final class ControllerSimulation {
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
   }
 
+  static Result runSeedWithRequestLimits(long seed, RequestLimits requestLimits) {
+    ControllerSimulation simulation = new ControllerSimulation(seed, null, requestLimits);
+    return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+  }
+
   /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
   static Result runSeedWithChecker(long seed, String checkerName, FaultInjector.Fault fault) {
     return new ControllerSimulation(seed, null)
@@ -95,7 +105,7 @@ public final class ControllerSimulation {
   }
 
   private static DeploymentSettings drawSettings(
-      RandomGenerator random, FlowCacheLag flowCacheLag) {
+      RandomGenerator random, FlowCacheLag flowCacheLag, RequestLimits requestLimits) {
     // Small limits make a short run evict entries, compact the log and send snapshots.
     ConsensusOptions.Limits limits =
         random.nextInt(4) == 0
@@ -110,7 +120,8 @@ public final class ControllerSimulation {
         random.nextBoolean() ? 100 : random.nextInt(5000),
         limits,
         Topologies.drawRingWithChords(random.nextInt(4, 10), random),
-        flowCacheLag);
+        flowCacheLag,
+        requestLimits);
   }
 
   private Result runPhases(

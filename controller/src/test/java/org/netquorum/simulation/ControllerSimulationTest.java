@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.reservation.state.RequestLimits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -26,6 +27,13 @@ class ControllerSimulationTest {
   @MethodSource("listSeeds")
   void faultsBreakNoPromiseAndTheClusterConverges(long seed) {
     assertDoesNotThrow(() -> ControllerSimulation.runSeed(seed));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void evictedHistoryAndExpiringMemoryBreakNoPromise(long seed) {
+    var limits = new RequestLimits(/* historyCapacity= */ 64, 6000, /* retentionMillis= */ 9000);
+    assertDoesNotThrow(() -> ControllerSimulation.runSeedWithRequestLimits(seed, limits));
   }
 
   /** The control of a row of {@link SeededBugTest}, on its seeds without flow cache lag. */

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.reservation.state.RequestLimits;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.netquorum.api.Topology;
@@ -24,12 +25,13 @@ public record DeploymentSettings(
     int maxJitterMicros,
     ConsensusOptions.Limits limits,
     Topology topology,
-    FlowCacheLag flowCacheLag) {
+    FlowCacheLag flowCacheLag,
+    RequestLimits requestLimits) {
 
   /** Returns a deployment for scenarios: one region, little jitter, and the default limits. */
   public static DeploymentSettings create(int memberCount, Topology topology) {
     return new DeploymentSettings(
-        memberCount, 0, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology, FlowCacheLag.DEFAULT);
+        memberCount, 0, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology, FlowCacheLag.DEFAULT, RequestLimits.DEFAULT);
   }
 
   public DeploymentSettings withRegions(int count, int spacingMillis) {
@@ -41,7 +43,8 @@ public record DeploymentSettings(
         maxJitterMicros,
         limits,
         topology,
-        flowCacheLag);
+        flowCacheLag,
+        requestLimits);
   }
 
   public int getControllerCount() {

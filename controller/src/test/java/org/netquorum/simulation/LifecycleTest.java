@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -50,7 +51,7 @@ class LifecycleTest {
                 100,
                 ConsensusOptions.Limits.DEFAULT,
                 topology.build(),
-                FlowCacheLag.DEFAULT),
+                FlowCacheLag.DEFAULT, RequestLimits.DEFAULT),
             new SplittableRandom(1));
     deployment.loadInventory();
     onlySwitch = deployment.getDataPlane().getSwitches().getFirst();

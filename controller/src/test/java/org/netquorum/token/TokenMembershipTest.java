@@ -1,5 +1,6 @@
 package org.netquorum.token;
 
+import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -40,7 +41,7 @@ class TokenMembershipTest {
               100,
               ConsensusOptions.Limits.DEFAULT,
               Topology.getDefaultInstance(),
-              FlowCacheLag.DEFAULT),
+              FlowCacheLag.DEFAULT, RequestLimits.DEFAULT),
           new SplittableRandom(1));
 
   /** The configuration file of c3 names only the founders. */

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import java.time.InstantSource;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
   private final WorkScheduler<PendingProposal> queue;
 
   private volatile LongPredicate tokenValidator = _ -> true;
+  private volatile IntSupplier tokenCount = () -> 0;
 
   /** Null unless this controller leads. */
   private @Nullable ProposalDecider decider;
@@ -110,6 +112,11 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     tokenValidator = validator;
   }
 
+  /** Sets the number of tokens, which divide the request memory. */
+  public void setTokenCount(IntSupplier count) {
+    tokenCount = count;
+  }
+
   /** Registers with the log, which must not have started, and starts to receive proposals. */
   public void start() {
     blockLog.setProducer(this);
@@ -140,7 +147,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
       log.getWriter().addCloseNotices();
       log.endDecision();
     }
-    decider = new ProposalDecider(log, scheduler, routing);
+    decider = new ProposalDecider(log, scheduler, routing, () -> tokenCount.getAsInt());
     onWritable();
   }
 

@@ -96,6 +96,10 @@ final class DecisionLog {
     isClosed = true;
   }
 
+  boolean isClosed() {
+    return isClosed;
+  }
+
   private void appendBlock() {
     if (hasOpenBlock && !isClosed) {
       long[] blockKeys =

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import java.util.function.IntSupplier;
 import java.util.List;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
@@ -27,7 +28,7 @@ final class ProposalDecider {
   private final RestorationRules restorationRules;
   private final InventoryChunkRules chunkRules;
 
-  ProposalDecider(DecisionLog log, Scheduler scheduler, Admission.Routing routing) {
+  ProposalDecider(DecisionLog log, Scheduler scheduler, Admission.Routing routing, IntSupplier tokenCount) {
     this.log = log;
     state = log.getState();
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
@@ -42,6 +43,7 @@ final class ProposalDecider {
             removalHolds,
             new RefusalDeferrals(state, scheduler),
             unconfirmedResizes,
+            new RequestMemoryRules(log, scheduler, tokenCount),
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches, routing.pathSearch());
     chunkRules =

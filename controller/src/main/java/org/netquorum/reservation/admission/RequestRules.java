@@ -40,6 +40,7 @@ final class RequestRules {
   private final RemovalHolds removalHolds;
   private final RefusalDeferrals refusalDeferrals;
   private final UnconfirmedResizes unconfirmedResizes;
+  private final RequestMemoryRules memoryRules;
   private final SwitchStateTable switchStates;
 
   RequestRules(
@@ -50,7 +51,9 @@ final class RequestRules {
       RemovalHolds removalHolds,
       RefusalDeferrals refusalDeferrals,
       UnconfirmedResizes unconfirmedResizes,
+      RequestMemoryRules memoryRules,
       SwitchStateTable switchStates) {
+    this.memoryRules = memoryRules;
     this.unconfirmedResizes = unconfirmedResizes;
     this.log = log;
     this.searches = searches;
@@ -147,6 +150,7 @@ final class RequestRules {
 
   private void writeHistory(
       PendingProposal pending, Request request, Outcome outcome, long idKey, long fenceSequence) {
+    memoryRules.startClock();
     BlockWriter writer = log.getWriter();
     if (!outcome.isFinal()) {
       // After a rejection the origin may give a definite error, so every copy of that attempt must
@@ -165,9 +169,7 @@ final class RequestRules {
     long raisedSequence = Math.max(fenceSequence, firstSequence);
     writer.addHistoryEntry(request.getRequestId(), idKey, raisedSequence, outcome);
     idFences.recordWrite(idKey, fenceSequence, raisedSequence, pending.getConnectionOrder());
-    if (request.getCancelRequestId() != 0 && outcome != Outcome.REVISION_MISMATCH) {
-      writer.addCancellation(request.getId(), request.getCancelRequestId());
-    }
+    memoryRules.writeEntries(pending, request, idKey, outcome);
   }
 
   /**
@@ -181,6 +183,9 @@ final class RequestRules {
       Request request,
       @Nullable ReservationRecord record,
       boolean isSuperseded) {
+    if (!memoryRules.canRemember(pending, request)) {
+      return Outcome.REQUEST_MEMORY_FULL;
+    }
     if (state.isCancelled(request.getId(), request.getCallerRequestId())) {
       return Outcome.CANCELLED;
     }

@@ -71,12 +71,13 @@ final class WriteAttempts {
             .setBandwidthMbps(request.bandwidthMbps())
             .setWaitsForInstall(request.waitsForInstall())
             .setCallId(start.callId())
-            .setHasCallerFence(start.fence().isFromCaller());
+            .setHasCallerFence(start.fence().isFromCaller())
+            .setIsUnguarded(start.hasRequestId() && !start.fence().isFromCaller());
     if (start.fence().isFromCaller() && !start.hasRequestId()) {
       attempt.setBodyKey(request.hashBody(0));
     }
     if (request.retryAgeMillis() > 0) {
-      attempt.setSequenceBeforeRequest(start.sequenceBeforeRequest());
+      attempt.setSequenceBeforeRequest(findSequenceBeforeRequest());
     }
     if (request.kind() == Request.Kind.RESERVE) {
       attempt
@@ -165,6 +166,15 @@ final class WriteAttempts {
       }
     }
     return true;
+  }
+
+  /** The logged time also covers what this process has not seen, as before a restart. */
+  private long findSequenceBeforeRequest() {
+    long ageMillis =
+        Math.ceilDiv(context.stateThread().getNanos() - start.firstSentNanos(), 1_000_000);
+    long loggedSequence = state.getState().getRequestMemory().findSequenceOlderThan(ageMillis);
+    return Math.max(
+        start.sequenceBeforeRequest(), Math.min(start.fence().firstSequence(), loggedSequence));
   }
 
   /**

@@ -74,7 +74,13 @@ final class WriteErrors {
               ("retry_age_ms %d exceeds the request history, so this attempt had no effect; read %s"
                       + " to learn whether an earlier one had")
                   .formatted(request.retryAgeMillis(), id));
-
+      case REQUEST_MEMORY_FULL ->
+          createOverloadError(
+              "this token has used its share of the memory for %s; entries expire after 15 minutes"
+                  .formatted(
+                      request.cancelRequestId() == 0
+                          ? "writes that have a request_id and no netquorum-fence"
+                          : "releases with a cancel_request_id"));
       case RELEASE_UNCONFIRMED ->
           createOverloadError(id + " may fit once a source switch has confirmed a release");
       case APPLIED, CONFLICT, SUPERSEDED ->

@@ -65,6 +65,8 @@ public final class BlockReader {
   private long revision;
   private long key;
   private long idKey;
+  private long memoryTokenId;
+  private long elapsedMillis;
   private long fenceSequence;
   private long checkedSequence;
   private int attempt;
@@ -179,6 +181,12 @@ public final class BlockReader {
         readOutcome();
       }
       case CANCELLATION -> key = readHash();
+      case MEMORY_ENTRY -> {
+        memoryTokenId = readHash();
+        key = readHash();
+        readOutcome();
+      }
+      case ADVANCE_TIME -> elapsedMillis = readLong();
       case LOST_LABELS -> readBytes();
       case INVENTORY_CHUNK -> {
         originId = readInt();
@@ -242,6 +250,14 @@ public final class BlockReader {
 
   public long getBandwidthMbps() {
     return bandwidthMbps;
+  }
+
+  long getMemoryTokenId() {
+    return memoryTokenId;
+  }
+
+  long getElapsedMillis() {
+    return elapsedMillis;
   }
 
   /** Returns the number of paths of a {@code CREATE} or {@code MOVE}. */

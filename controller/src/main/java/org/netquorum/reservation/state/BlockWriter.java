@@ -181,10 +181,24 @@ public final class BlockWriter {
     writeInt(outcome.ordinal());
   }
 
-  /** Cancels the reserve of {@code id} that has {@code callerRequestId}. */
-  public void addCancellation(String id, long callerRequestId) {
+  /** Cancels the reserve that has this {@link ReservationKeys#hashCancellation}. */
+  public void addCancellation(long key) {
     writeTag(Operation.CANCELLATION);
-    writeHash(CancelledReserves.computeKey(id, callerRequestId));
+    writeHash(key);
+  }
+
+  /** Stores {@code outcome} under {@code key} in the request memory, in the share of a token. */
+  public void addMemoryEntry(long tokenId, long key, Outcome outcome) {
+    writeTag(Operation.MEMORY_ENTRY);
+    writeHash(tokenId);
+    writeHash(key);
+    writeInt(outcome.ordinal());
+  }
+
+  /** Advances the {@link LoggedClock}, which expires entries of the request memory. */
+  public void addAdvanceTime(long elapsedMillis) {
+    writeTag(Operation.ADVANCE_TIME);
+    writeLong(elapsedMillis);
   }
 
   /**

@@ -4,9 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.List;
 
 /**
- * The reserves that the most recent releases with a {@code cancel_request_id} have named. They are
- * separate from the {@link RequestHistory}, which a busy cluster turns over in seconds, while TCP
- * can deliver the request of a dead client minutes later.
+ * The reserves that the most recent releases with a {@code cancel_request_id} have named, whatever
+ * their age. The {@link RequestMemory} holds all recent ones, whatever their number.
  */
 final class CancelledReserves {
   static final int CAPACITY = 1 << 17;
@@ -28,8 +27,8 @@ final class CancelledReserves {
     }
   }
 
-  boolean contains(String id, long callerRequestId) {
-    return !keys.isEmpty() && keys.contains(computeKey(id, callerRequestId));
+  boolean containsKey(long key) {
+    return keys.contains(key);
   }
 
   /** Returns the keys, oldest first. */
@@ -39,9 +38,5 @@ final class CancelledReserves {
 
   void loadKeys(List<Long> stored) {
     keys.addAll(stored);
-  }
-
-  static long computeKey(String id, long callerRequestId) {
-    return ReservationKeys.hashValues(ReservationKeys.hashId(id), callerRequestId);
   }
 }

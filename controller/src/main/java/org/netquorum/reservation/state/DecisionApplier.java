@@ -83,6 +83,11 @@ final class DecisionApplier {
                 reader.getFenceSequence(),
                 reader.getOutcome());
         case CANCELLATION -> state.cancelledReserves.addKey(reader.getKey());
+        case MEMORY_ENTRY ->
+            state.history.memory.addEntry(
+                reader.getMemoryTokenId(), reader.getKey(), sequence, reader.getOutcome());
+        case ADVANCE_TIME ->
+            state.history.advanceTime(sequence, reader.getElapsedMillis(), state.cancelledReserves);
         case INVENTORY_CHUNK -> applyChunk(reader);
         case TRUNCATE_PATH ->
             truncatePath(reader.getSlot(), reader.getRole(), reader.getRevision());

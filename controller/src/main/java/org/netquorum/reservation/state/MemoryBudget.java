@@ -8,7 +8,7 @@ import org.netquorum.reservation.wire.InventoryChange;
  * Tells which decisions fit a heap of {@code heapBytes} (journal/state-limit.md). Admission asks
  * before each decision that adds bytes. Applying a decision never asks, so every log replays.
  *
- * <p>The shares are sixteenths of the heap above {@code FIXED_BYTES}. Reservations and inventory
+ * <p>The shares are sixteenths of the heap above {@code FIXED_BYTES} and the request memory. Reservations and inventory
  * may fill 12, and longer paths 14. Paths that replace one at least as long, and incomplete
  * uploads, have one each, so that a full state can still be restored and changed.
  */
@@ -24,6 +24,9 @@ public record MemoryBudget(long heapBytes) {
 
   private static final long SWITCH_BYTES = 6 << 10;
   private static final long LINK_BYTES = 1 << 10;
+
+  /** A leader has two states, and so has a controller that loads a snapshot. */
+  private static final long REQUEST_ENTRY_BYTES = 2 * RequestGeneration.ENTRY_BYTES;
 
   private static final int SHARE_COUNT = 16;
   private static final int ADDITION_SHARE_COUNT = 12;
@@ -67,8 +70,17 @@ public record MemoryBudget(long heapBytes) {
     return SHARE_COUNT * getShareBytes() - estimateInventoryBytes(inventory);
   }
 
+  /** Returns the number of entries of the {@link RequestMemory}, which gets up to a sixteenth. */
+  public int getRequestMemoryCapacity(RequestLimits limits) {
+    return Math.clamp(
+        (heapBytes - FIXED_BYTES) / SHARE_COUNT / REQUEST_ENTRY_BYTES,
+        0,
+        limits.maxMemoryEntryCount());
+  }
+
   private long getShareBytes() {
-    return (Math.min(heapBytes, MAX_HEAP_BYTES) - FIXED_BYTES) / SHARE_COUNT;
+    long requestBytes = REQUEST_ENTRY_BYTES * getRequestMemoryCapacity(RequestLimits.DEFAULT);
+    return (Math.min(heapBytes, MAX_HEAP_BYTES) - FIXED_BYTES - requestBytes) / SHARE_COUNT;
   }
 
   private static long computeUsedBytes(ReplicaState state) {

@@ -25,10 +25,12 @@ public enum Outcome {
   /** The new record or path would exceed the {@link MemoryBudget}. */
   STATE_FULL,
   /** The request would fit once the ingress of a released or shrunk reservation has confirmed. */
-  RELEASE_UNCONFIRMED;
+  RELEASE_UNCONFIRMED,
+  /** The caller's token has no room in the {@link RequestMemory}. */
+  REQUEST_MEMORY_FULL;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {
-    return this != CONFLICT && this != SUPERSEDED && this != EXPIRED && this != RELEASE_UNCONFIRMED;
+    return this != CONFLICT && this != SUPERSEDED && this != EXPIRED && this != RELEASE_UNCONFIRMED && this != REQUEST_MEMORY_FULL;
   }
 }

@@ -61,10 +61,10 @@ public final class ReplicaState {
   boolean areNoticesClosed = true;
   AbandonedReleases abandonedReleases = AbandonedReleases.EMPTY;
 
-  ReplicaState(DecisionApplier.Observer observer) {
+  ReplicaState(RequestLimits requestLimits, DecisionApplier.Observer observer) {
     this(
         new RecordStore(),
-        new RequestHistory(),
+        new RequestHistory(requestLimits),
         new CancelledReserves(),
         new InventoryUploads(),
         observer);
@@ -302,7 +302,18 @@ public final class ReplicaState {
   }
 
   public boolean isCancelled(String id, long callerRequestId) {
-    return cancelledReserves.contains(id, callerRequestId);
+    long key = ReservationKeys.hashCancellation(id, callerRequestId);
+    return callerRequestId != 0
+        && (cancelledReserves.containsKey(key) || history.memory.findOutcome(key) != null);
+  }
+
+  public RequestMemory getRequestMemory() {
+    return history.memory;
+  }
+
+  /** See {@link RequestHistory#dependsOnLoggedTime}. */
+  public boolean dependsOnLoggedTime() {
+    return history.dependsOnLoggedTime();
   }
 
   /** Returns why {@code chunk} must be refused now, or null. Changes nothing. */

@@ -12,16 +12,11 @@ import org.netquorum.reservation.wire.StoredHistory;
  * The most recent completed requests, in a ring. Their outcomes make retries idempotent. Each also
  * raises the fence of its id, which stops a delayed attempt of an earlier write from undoing it. A
  * request is identified by its key and its id key, where {@link #NO_ID} matches every id.
+ *
+ * <p>Lookups also find the outcomes that have left the ring but remain in the {@link
+ * RequestMemory}, or among the last applied requests.
  */
 final class RequestHistory {
-  /**
-   * Covers the client's 15 s of retries at up to 30,000 writes/s; a later retry is {@code EXPIRED}.
-   */
-  static final int CAPACITY = 1 << 19;
-
-  /** The number of applied requests that are kept however many refusals follow them. */
-  static final int MIN_APPLIED_COUNT = 1 << 17;
-
   static final long NO_ID = 0;
 
   // The longs of an entry.
@@ -32,6 +27,13 @@ final class RequestHistory {
   private static final int ENTRY_LENGTH = 4;
 
   private static final Outcome[] OUTCOMES = Outcome.values();
+
+  final RequestMemory memory;
+
+  private final int capacity;
+
+  /** The number of applied requests that are kept however many refusals follow them. */
+  private final int minAppliedCount;
 
   private final PagedLongArray entries;
 
@@ -50,14 +52,20 @@ final class RequestHistory {
   private long horizonSequence;
   private long horizonLogIndex;
 
-  RequestHistory() {
-    entries = new PagedLongArray(ENTRY_LENGTH * CAPACITY);
+  RequestHistory(RequestLimits limits) {
+    memory = new RequestMemory(limits);
+    capacity = limits.historyCapacity();
+    minAppliedCount = capacity / 4;
+    entries = new PagedLongArray(ENTRY_LENGTH * capacity);
     entriesByKey = new HashIndex();
     lastEntriesByIdKey = new HashIndex();
     evictedApplied = new Long2LongLinkedOpenHashMap();
   }
 
   RequestHistory(RequestHistory original) {
+    memory = new RequestMemory(original.memory);
+    capacity = original.capacity;
+    minAppliedCount = original.minAppliedCount;
     entries = original.entries.copy();
     entriesByKey = original.entriesByKey.copy();
     lastEntriesByIdKey = original.lastEntriesByIdKey.copy();
@@ -80,7 +88,10 @@ final class RequestHistory {
     if (entry >= 0) {
       return getOutcome(entry);
     }
-    return findEvictedSequence(key, idKey) == 0 ? null : Outcome.APPLIED;
+    Outcome remembered = memory.findOutcome(ReservationKeys.qualifyKey(key, idKey));
+    return remembered != null || findEvictedAppliedSequence(key, idKey) == 0
+        ? remembered
+        : Outcome.APPLIED;
   }
 
   /**
@@ -88,19 +99,22 @@ final class RequestHistory {
    */
   boolean hasOutcomeWithId(long key, long idKey) {
     int entry = findRequest(key, idKey);
+    long qualifiedKey = ReservationKeys.qualifyKey(key, idKey);
     return entry >= 0
         ? entries.get(entry + ID_KEY) == idKey
-        : evictedApplied.containsKey(ReservationKeys.qualifyKey(key, idKey));
+        : evictedApplied.containsKey(qualifiedKey) || memory.findOutcome(qualifiedKey) != null;
   }
 
   /** Returns the sequence number of the newest entry, or 0. */
   long getLastSequence() {
-    return addedCount == 0 ? 0 : getSequence(ENTRY_LENGTH * (int) ((addedCount - 1) % CAPACITY));
+    return addedCount == 0 ? 0 : getSequence(ENTRY_LENGTH * (int) ((addedCount - 1) % capacity));
   }
 
   /** Returns a lower bound on the sequence numbers of the stored outcomes. */
   long getMinSequence() {
-    return evictedApplied.values().longStream().min().orElse(horizonSequence);
+    return Math.min(
+        memory.getMinSequence(),
+        evictedApplied.values().longStream().min().orElse(horizonSequence));
   }
 
   /** Returns whether an outcome after {@code sequence} has been evicted. */
@@ -111,7 +125,12 @@ final class RequestHistory {
   /** Returns the sequence number of the outcome, or an upper bound if it has been evicted. */
   long getOutcomeSequence(long key, long idKey) {
     int entry = findRequest(key, idKey);
-    long sequence = entry < 0 ? findEvictedSequence(key, idKey) : getSequence(entry);
+    long sequence =
+        entry < 0
+            ? Math.max(
+                findEvictedAppliedSequence(key, idKey),
+                memory.findSequence(ReservationKeys.qualifyKey(key, idKey)))
+            : getSequence(entry);
     return sequence == 0 ? horizonSequence : sequence;
   }
 
@@ -137,13 +156,13 @@ final class RequestHistory {
   /** Requires that the request has no outcome. */
   void add(
       long key, long idKey, long logIndex, long sequence, long fenceSequence, Outcome outcome) {
-    int entry = ENTRY_LENGTH * (int) (addedCount % CAPACITY);
-    if (addedCount++ >= CAPACITY) {
+    int entry = ENTRY_LENGTH * (int) (addedCount % capacity);
+    if (addedCount++ >= capacity) {
       horizonSequence = getSequence(entry);
       horizonLogIndex = getLogIndex(entry);
       entriesByKey.remove(entries.get(entry + KEY), entry);
       lastEntriesByIdKey.remove(entries.get(entry + ID_KEY), entry);
-      if (getOutcome(entry) == Outcome.APPLIED && --appliedEntryCount < MIN_APPLIED_COUNT) {
+      if (getOutcome(entry) == Outcome.APPLIED && --appliedEntryCount < minAppliedCount) {
         evictedApplied.putAndMoveToLast(
             ReservationKeys.qualifyKey(entries.get(entry + KEY), entries.get(entry + ID_KEY)),
             horizonSequence);
@@ -152,7 +171,7 @@ final class RequestHistory {
     if (outcome == Outcome.APPLIED) {
       appliedEntryCount++;
       if (!evictedApplied.isEmpty()
-          && appliedEntryCount + evictedApplied.size() > MIN_APPLIED_COUNT) {
+          && appliedEntryCount + evictedApplied.size() > minAppliedCount) {
         evictedApplied.removeFirstLong();
       }
     }
@@ -175,11 +194,43 @@ final class RequestHistory {
     }
   }
 
+  /**
+   * Returns whether an advance of the logged time can expire an entry, or show that a retry is
+   * younger than every evicted outcome.
+   */
+  boolean dependsOnLoggedTime() {
+    return !memory.isEmpty()
+        || hasEvictedAfter(memory.findSequenceOlderThan(memory.getLimits().retentionMillis()));
+  }
+
+  /**
+   * Advances the logged time in decision {@code sequence}. The first advance adds all outcomes and
+   * cancellations to the memory, since releases before 0.4.0 did not record which had a fence.
+   */
+  void advanceTime(long sequence, long elapsedMillis, CancelledReserves cancelledReserves) {
+    if (!memory.isClockStarted()) {
+      evictedApplied.forEach((Long key, Long appliedSequence) ->
+          memory.importEntry(key, appliedSequence, Outcome.APPLIED, sequence));
+      for (long number = Math.max(0, addedCount - capacity); number < addedCount; number++) {
+        int entry = ENTRY_LENGTH * (int) (number % capacity);
+        long idKey = entries.get(entry + ID_KEY);
+        if (idKey != NO_ID) {
+          long key = ReservationKeys.qualifyKey(entries.get(entry + KEY), idKey);
+          memory.importEntry(key, getSequence(entry), getOutcome(entry), sequence);
+        }
+      }
+      for (long key : cancelledReserves.copyKeys()) {
+        memory.importEntry(key, sequence, Outcome.CANCELLED, sequence);
+      }
+    }
+    memory.advanceTime(sequence, elapsedMillis);
+  }
+
   /** See {@link BlockPrefetcher}. */
   long prefetchEntries(LongArrayList keys, LongArrayList idKeys) {
     long sum = 0;
     for (int index = 0; index < keys.size(); index++) {
-      int evicted = ENTRY_LENGTH * (int) ((addedCount + index) % CAPACITY);
+      int evicted = ENTRY_LENGTH * (int) ((addedCount + index) % capacity);
       sum +=
           entriesByKey.prefetchBucket(keys.getLong(index))
               + entriesByKey.prefetchBucket(entries.get(evicted + KEY))
@@ -199,7 +250,7 @@ final class RequestHistory {
    * pages instead would replace the whole ring in the old generation after each snapshot.
    */
   Supplier<StoredHistory> capture() {
-    int size = (int) Math.min(addedCount, CAPACITY);
+    int size = (int) Math.min(addedCount, capacity);
     long first = addedCount - size;
     long[] captured = entries.toArray(ENTRY_LENGTH * size);
     long capturedLogIndex = lastLogIndex;
@@ -209,10 +260,13 @@ final class RequestHistory {
         StoredHistory.newBuilder()
             .setHorizonSequence(horizonSequence)
             .setHorizonIndexOffset(horizonSequence - horizonLogIndex);
+    if (memory.isClockStarted()) {
+      stored.setMemory(memory.capture());
+    }
     return () -> {
       byte[] outcomes = new byte[size];
       for (int position = 0; position < size; position++) {
-        int entry = ENTRY_LENGTH * (int) ((first + position) % CAPACITY);
+        int entry = ENTRY_LENGTH * (int) ((first + position) % capacity);
         long sequence = captured[entry + SEQUENCE_AND_OUTCOME] >> Byte.SIZE;
         long packed = captured[entry + FENCE_OFFSET_AND_LOG_INDEX];
         stored
@@ -231,6 +285,7 @@ final class RequestHistory {
   }
 
   void load(StoredHistory stored) {
+    memory.load(stored.getMemory());
     horizonSequence = stored.getHorizonSequence();
     horizonLogIndex = horizonSequence - stored.getHorizonIndexOffset();
     for (int position = 0; position < stored.getKeysCount(); position++) {
@@ -264,7 +319,7 @@ final class RequestHistory {
   }
 
   /** Returns 0 if there is none. Release 0.1.0 stored applied requests without their ids. */
-  private long findEvictedSequence(long key, long idKey) {
+  private long findEvictedAppliedSequence(long key, long idKey) {
     return Math.max(
         evictedApplied.get(ReservationKeys.qualifyKey(key, idKey)),
         evictedApplied.get(ReservationKeys.qualifyKey(key, NO_ID)));

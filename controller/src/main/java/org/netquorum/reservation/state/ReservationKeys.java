@@ -30,6 +30,11 @@ public final class ReservationKeys {
     return mixValue(mixValue(0, historyKey), idKey);
   }
 
+  /** Returns the key of the cancellation of a reserve. */
+  public static long hashCancellation(String id, long callerRequestId) {
+    return hashValues(hashId(id), callerRequestId);
+  }
+
   private static long mixValue(long hash, long value) {
     long product = (hash ^ value) * 0x9E3779B97F4A7C15L;
     return product ^ (product >>> 29);

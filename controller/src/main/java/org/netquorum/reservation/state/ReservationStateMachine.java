@@ -22,13 +22,19 @@ import org.netquorum.reservation.wire.InventoryChunk;
 /** Applies the blocks of the reservation class, and offers the resulting state to readers. */
 public final class ReservationStateMachine implements StateMachine, ReservationTable {
   private final int localId;
+  private final RequestLimits requestLimits;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<DecisionListener> decisionListeners = new ArrayList<>();
   private volatile ReplicaState state;
   private long lastIndex;
 
   public ReservationStateMachine(int localId) {
+    this(localId, RequestLimits.DEFAULT);
+  }
+
+  public ReservationStateMachine(int localId, RequestLimits requestLimits) {
     this.localId = localId;
+    this.requestLimits = requestLimits;
     state = createState();
   }
 
@@ -82,6 +88,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   private ReplicaState createState() {
     return new ReplicaState(
+        requestLimits,
         new DecisionApplier.Observer() {
           @Override
           public void onRecordChanged(RecordChange change) {

@@ -56,8 +56,13 @@ public final class CallFences {
       if (coversRetryAge) {
         return fence.firstSequence();
       }
-      long sentNanos = arrivalNanos - TRANSMISSION_NANOS - retryAgeMillis * 1_000_000;
-      return Math.min(fence.firstSequence(), source.getFenceAt(sentNanos).sequence());
+      return Math.min(
+          fence.firstSequence(), source.getFenceAt(getFirstSentNanos(retryAgeMillis)).sequence());
+    }
+
+    /** Returns a time that precedes all attempts of a retry. */
+    public long getFirstSentNanos(long retryAgeMillis) {
+      return arrivalNanos - TRANSMISSION_NANOS - retryAgeMillis * 1_000_000;
     }
 
     Attempt withFence(WriteFence renewed) {

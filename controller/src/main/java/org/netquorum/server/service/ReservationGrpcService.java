@@ -141,6 +141,7 @@ public final class ReservationGrpcService
         new WriteStart(
             attempt.fence(),
             attempt.getSequenceBeforeRequest(write.retryAgeMillis()),
+            attempt.getFirstSentNanos(write.retryAgeMillis()),
             attempt.startNanos(),
             write.requestId() != attempt.callId(),
             attempt.callId()),

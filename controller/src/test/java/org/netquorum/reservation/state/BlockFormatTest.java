@@ -78,7 +78,9 @@ class BlockFormatTest {
       0e 021801
       0f 07 01
       10 07 01
-      11 00
+      11
+      12 0700000000000000 0100000000000000 05
+      13 8827 00
       """;
 
   @Test
@@ -101,7 +103,7 @@ class BlockFormatTest {
     writer.addSupersede(1, 9);
     writer.addConfirm(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addHistoryEntry(1, -2, 98, Outcome.NO_CAPACITY);
-    writer.addCancellation("a", 1);
+    writer.addCancellation(ReservationKeys.hashCancellation("a", 1));
     writer.addInventoryChunk(2, InventoryChunk.newBuilder().setLast(true).build(), true);
     writer.addRequestResult(2, 1, 3, 90, Outcome.APPLIED);
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
@@ -111,6 +113,8 @@ class BlockFormatTest {
     writer.addRenewPath(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addCloseNotices();
     writer.addSetDownReason(8, DownReason.NO_CAPACITY);
+    writer.addMemoryEntry(7, 1, Outcome.NO_CAPACITY);
+    writer.addAdvanceTime(5000);
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 6, 2, 0));
     assertEquals(

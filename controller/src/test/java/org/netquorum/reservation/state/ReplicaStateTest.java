@@ -73,7 +73,7 @@ class ReplicaStateTest {
   void applyingBlocksToAStateOfSteadySizeAllocatesUnderOneBytePerDecision() {
     ReplicaState leaderState = fixture.state.copy();
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    for (int count = 0; count <= RequestHistory.CAPACITY; count += 1000) {
+    for (int count = 0; count <= RequestLimits.DEFAULT.historyCapacity(); count += 1000) {
       applyBlock(decideBlock(leaderState, 1000));
     }
     int decisionCount = 200_000;
@@ -160,7 +160,7 @@ class ReplicaStateTest {
       case 1 -> writer.addResize(record.slot(), bandwidthMbps, random.nextInt(3) != 0);
       case 2 -> writer.addMarkDown(record.slot(), DownReason.NO_PATH);
       case 3 -> writer.addSupersede(record.slot(), record.slot() + 5);
-      case 4 -> writer.addCancellation(id, 1);
+      case 4 -> writer.addCancellation(ReservationKeys.hashCancellation(id, 1));
       default ->
           writer.addMove(record.slot(), bandwidthMbps, links, state.findFreeLabels(links), false);
     }

@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import org.junit.jupiter.api.Test;
 
 class RequestHistoryTest {
+  private static final int CAPACITY = 524_288;
+  private static final int MIN_APPLIED_COUNT = 131_072;
+
   @Test
   void outcomeOutlastsTheRetriesOfAClientAtTheReferenceRate() {
-    RequestHistory history = new RequestHistory();
+    RequestHistory history = new RequestHistory(RequestLimits.DEFAULT);
     for (long index = 1; index <= 15 * 20_000; index++) {
       history.add(index, RequestHistory.NO_ID, index, index, index, Outcome.APPLIED);
     }
@@ -17,12 +20,12 @@ class RequestHistoryTest {
 
   @Test
   void evictedFenceIsCoveredByTheHorizonAlsoAfterASnapshot() {
-    RequestHistory history = new RequestHistory();
+    RequestHistory history = new RequestHistory(RequestLimits.DEFAULT);
     history.add(-1, 77, 3, 5, 5, Outcome.NO_CAPACITY);
-    for (int index = 0; index < RequestHistory.CAPACITY; index++) {
+    for (int index = 0; index < CAPACITY; index++) {
       history.add(index, RequestHistory.NO_ID, 4, 6 + index, 6 + index, Outcome.APPLIED);
     }
-    RequestHistory loaded = new RequestHistory();
+    RequestHistory loaded = new RequestHistory(RequestLimits.DEFAULT);
     loaded.load(history.capture().get());
     assertNull(loaded.findOutcome(-1));
     assertEquals(Outcome.APPLIED, loaded.findOutcome(0));
@@ -32,7 +35,7 @@ class RequestHistoryTest {
 
   @Test
   void lastWriteIndexIsExactAcrossAMultipleOf2To32() {
-    RequestHistory history = new RequestHistory();
+    RequestHistory history = new RequestHistory(RequestLimits.DEFAULT);
     long boundary = 1L << 36;
     history.add(1, 77, boundary - 1, boundary, 0, Outcome.APPLIED);
     history.add(2, 78, boundary + 1, boundary + 9, 0, Outcome.APPLIED);
@@ -42,13 +45,13 @@ class RequestHistoryTest {
 
   @Test
   void lastAppliedRequestsOutlastAnyNumberOfRefusalsInACopyAndASnapshot() {
-    RequestHistory history = new RequestHistory();
-    int appliedCount = RequestHistory.MIN_APPLIED_COUNT + 10;
-    for (long key = 1; key <= appliedCount + RequestHistory.CAPACITY; key++) {
+    RequestHistory history = new RequestHistory(RequestLimits.DEFAULT);
+    int appliedCount = MIN_APPLIED_COUNT + 10;
+    for (long key = 1; key <= appliedCount + CAPACITY; key++) {
       history.add(
           key, 77, key, key, key, key <= appliedCount ? Outcome.APPLIED : Outcome.NOT_FOUND);
     }
-    RequestHistory loaded = new RequestHistory();
+    RequestHistory loaded = new RequestHistory(RequestLimits.DEFAULT);
     loaded.load(new RequestHistory(history).capture().get());
     assertNull(loaded.findOutcome(10, 77));
     assertNull(loaded.findOutcome(11, 78));
