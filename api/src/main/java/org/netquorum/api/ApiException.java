@@ -1,5 +1,7 @@
 package org.netquorum.api;
 
+import java.util.List;
+import io.grpc.protobuf.ProtoUtils;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -28,7 +30,15 @@ public class ApiException extends RuntimeException {
   private static final Metadata.Key<String> SESSION_TOKEN_KEY =
       Metadata.Key.of("netquorum-session-token", Metadata.ASCII_STRING_MARSHALLER);
 
+  private static final Metadata.Key<ErrorDetails> DETAILS_KEY =
+      Metadata.Key.of(
+          "netquorum-details-bin", ProtoUtils.metadataMarshaller(ErrorDetails.getDefaultInstance()));
+
+  /** For the message and the details together. */
+  private static final int MAX_ENCODED_LENGTH = 7 << 10;
+
   private final Reason reason;
+  private final ErrorDetails details;
   private final String sessionToken;
 
   public ApiException(Reason reason, @Nullable String message) {
@@ -36,18 +46,52 @@ public class ApiException extends RuntimeException {
   }
 
   public ApiException(Reason reason, @Nullable String message, String sessionToken) {
+    this(reason, message, sessionToken, ErrorDetails.getDefaultInstance());
+  }
+
+  protected ApiException(
+      Reason reason, @Nullable String message, String sessionToken, ErrorDetails details) {
     super(message == null ? null : abbreviateMessage(message), null, false, false);
     this.reason = reason;
     this.sessionToken = sessionToken;
+    this.details = details;
   }
 
-  /** Omits the middle of a long message, which is usually a quoted value of the request. */
-  private static String abbreviateMessage(String message) {
+  /** Returns this error with {@code newDetails}, whose lists it shortens to fit the trailers. */
+  public ApiException withDetails(ErrorDetails newDetails) {
+    // Binary trailers are sent as base64.
+    int maxBytes =
+        (MAX_ENCODED_LENGTH - computeEncodedLength(Objects.requireNonNullElse(getMessage(), "")))
+            / 4
+            * 3;
+    ErrorDetails fitting = newDetails;
+    while (fitting.getSerializedSize() > maxBytes) {
+      fitting =
+          fitting.toBuilder()
+              .clearBlockingLinks()
+              .addAllBlockingLinks(dropLastQuarter(fitting.getBlockingLinksList()))
+              .clearDownIds()
+              .addAllDownIds(dropLastQuarter(fitting.getDownIdsList()))
+              .build();
+    }
+    return new ApiException(reason, getMessage(), sessionToken, fitting);
+  }
+
+  private static <T> List<T> dropLastQuarter(List<T> elements) {
+    return elements.subList(0, elements.size() * 3 / 4);
+  }
+
+  private static int computeEncodedLength(String message) {
     int encodedLength = 0;
     for (byte value : message.getBytes(StandardCharsets.UTF_8)) {
       encodedLength += value <= ' ' || value >= '~' || value == '%' ? 3 : 1;
     }
-    return encodedLength <= MAX_ENCODED_MESSAGE_LENGTH
+    return encodedLength;
+  }
+
+  /** Omits the middle of a long message, which is usually a quoted value of the request. */
+  private static String abbreviateMessage(String message) {
+    return computeEncodedLength(message) <= MAX_ENCODED_MESSAGE_LENGTH
         ? message
         : message.substring(0, message.offsetByCodePoints(0, RETAINED_CODE_POINTS))
             + "..."
@@ -58,6 +102,11 @@ public class ApiException extends RuntimeException {
   /** Returns the {@code session_token} of a topology or load read that got NOT_FOUND, or "". */
   public String getSessionToken() {
     return sessionToken;
+  }
+
+  /** Returns the figures of a refusal; a field is unset if the controller sent none. */
+  public ErrorDetails getDetails() {
+    return details;
   }
 
   public Reason getReason() {
@@ -83,6 +132,9 @@ public class ApiException extends RuntimeException {
     trailers.put(REASON_KEY, reason.name());
     if (!sessionToken.isEmpty()) {
       trailers.put(SESSION_TOKEN_KEY, sessionToken);
+    }
+    if (details.getSerializedSize() > 0) {
+      trailers.put(DETAILS_KEY, details);
     }
     return new StacklessStatusException(status.withDescription(getMessage()), trailers);
   }
@@ -120,7 +172,8 @@ public class ApiException extends RuntimeException {
     return new ApiException(
         parseReason(trailers),
         message,
-        Objects.requireNonNullElse(trailers.get(SESSION_TOKEN_KEY), ""));
+        Objects.requireNonNullElse(trailers.get(SESSION_TOKEN_KEY), ""),
+        Objects.requireNonNullElse(trailers.get(DETAILS_KEY), ErrorDetails.getDefaultInstance()));
   }
 
   /** Converts a gRPC failure. One without a reason trailer has an unknown outcome. */

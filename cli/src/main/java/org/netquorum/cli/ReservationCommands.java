@@ -176,6 +176,22 @@ final class ReservationCommands {
         description = "The number by which a release can cancel this request; random by default.")
     private long requestId;
 
+    @Option(names = "--dry-run", description = "Show the path or the refusal, and book nothing.")
+    private boolean isDryRun;
+
+    @Override
+    void printResponse(Reservation reservation, PrintWriter output) {
+      super.printResponse(reservation, output);
+      if (isDryRun) {
+        output.println("dry run: nothing was booked");
+      }
+    }
+
+    @Override
+    int getExitCode(Reservation reservation) {
+      return isDryRun ? 0 : super.getExitCode(reservation);
+    }
+
     @Override
     Reservation sendRequest(NetquorumClient client) {
       ReserveRequest.Builder request =
@@ -186,6 +202,7 @@ final class ReservationCommands {
               .setBandwidthMbps(bandwidthMbps)
               .setMaxDelayUs(maxDelayMicros)
               .setRequestId(requestId)
+              .setDryRun(isDryRun)
               .setWaitFor(waitOption.getState());
       Match match =
           Match.newBuilder()
@@ -310,7 +327,7 @@ final class ReservationCommands {
   private static Table addReservation(Table table, Reservation reservation) {
     return table.addRow(
         reservation.getId(),
-        reservation.getState(),
+        reservation.getStateValue() == 0 ? "" : reservation.getState(),
         reservation.getSource(),
         reservation.getDestination(),
         reservation.getBandwidthMbps(),

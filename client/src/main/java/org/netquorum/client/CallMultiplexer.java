@@ -1,5 +1,6 @@
 package org.netquorum.client;
 
+import org.netquorum.api.ApiException;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -77,6 +78,7 @@ final class CallMultiplexer {
   /** Returns false if {@code request} needs a unary call. */
   static boolean canCarry(Object request) {
     return createCall(request).getActionCase() != Call.ActionCase.ACTION_NOT_SET
+        && !FencedTransmission.needsVersionCheck(request)
         && ((Message) request).getSerializedSize() <= MAX_REQUEST_BYTES;
   }
 
@@ -303,9 +305,11 @@ final class CallMultiplexer {
     void complete(CallResult result) {
       Objects.requireNonNull(timer).cancel(false);
       if (result.hasFailure()) {
+        CallResult.Failure failure = result.getFailure();
         listener.onRefusal(
-            new NetquorumException(
-                result.getFailure().getReason(), result.getFailure().getMessage()));
+            NetquorumException.fromThrowable(
+                new ApiException(failure.getReason(), failure.getMessage())
+                    .withDetails(failure.getDetails())));
       } else {
         listener.onResponse(
             (R) (result.hasReleased() ? result.getReleased() : result.getReservation()));

@@ -1,5 +1,6 @@
 package org.netquorum.client;
 
+import org.netquorum.api.ReserveRequest;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -16,6 +17,8 @@ import org.netquorum.api.Reason;
 /** An attempt of a write as two gRPC calls to one controller: the first gets the fence. */
 final class FencedTransmission<Q, R>
     implements Transmission, Transmission.Listener<GetFenceResponse> {
+  private static final int GUARDED_API_VERSION = 4;
+
   private final Channel channel;
   private final MethodDescriptor<Q, R> method;
   private final Supplier<Q> request;
@@ -42,9 +45,23 @@ final class FencedTransmission<Q, R>
 
   /** Such a controller would also ignore other guards that it does not know, such as dry_run. */
   static NetquorumException createOldReleaseError() {
+    return createOldReleaseError("0.3.0");
+  }
+
+  private static NetquorumException createOldReleaseError(String requiredRelease) {
     return new NetquorumException(
         Reason.INVALID_ARGUMENT,
-        "the request was not sent, because the controller runs a release before 0.3.0; upgrade the cluster, or use the client of its release");
+        "the request was not sent, because the controller runs a release before "
+            + requiredRelease
+            + "; upgrade the cluster, or use the client of its release");
+  }
+
+  /** Returns whether release 0.3.0 would make a change that {@code request} excludes. */
+  static boolean needsVersionCheck(Object request) {
+    return switch (request) {
+      case ReserveRequest reserve -> reserve.getDryRun();
+      default -> false;
+    };
   }
 
   Transmission start() {
@@ -74,6 +91,10 @@ final class FencedTransmission<Q, R>
 
   @Override
   public void onResponse(GetFenceResponse response) {
+    if (response.getApiVersion() < GUARDED_API_VERSION && needsVersionCheck(request.get())) {
+      listener.onRefusal(createOldReleaseError("0.4.0"));
+      return;
+    }
     String fence = fences.encodeFence(FenceToken.parseText(response.getFence()));
     if (fence == null) {
       listener.onFailure(Status.CANCELLED, /* transmitted= */ false);

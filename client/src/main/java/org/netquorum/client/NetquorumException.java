@@ -24,7 +24,7 @@ public final class NetquorumException extends ApiException {
   }
 
   NetquorumException(ApiException error, @Nullable URI controllerUrl) {
-    super(error.getReason(), error.getMessage(), error.getSessionToken());
+    super(error.getReason(), error.getMessage(), error.getSessionToken(), error.getDetails());
     this.controllerUrl = controllerUrl;
   }
 

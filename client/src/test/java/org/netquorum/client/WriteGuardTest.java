@@ -1,5 +1,7 @@
 package org.netquorum.client;
 
+import org.junit.jupiter.api.function.Executable;
+import org.netquorum.api.ReserveRequest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -36,6 +38,23 @@ class WriteGuardTest {
       assertEquals(List.of(), controller.requests);
       assertTrue(refusal.getMessage().contains("before 0.3.0"), refusal.getMessage());
     }
+  }
+
+  @Test
+  void guardsOfRelease040AreNotSentToAReleaseThatWouldIgnoreThem() throws Exception {
+    try (FakeController controller = new FakeController();
+        NetquorumClient client = NetquorumClient.newBuilder(List.of(controller.url)).build()) {
+      // Later reservation calls share a stream.
+      for (int count = 0; count < 20; count++) {
+        assertNotSent(() -> client.reserve(ReserveRequest.newBuilder().setDryRun(true).build()));
+      }
+      assertEquals(List.of(), controller.requests);
+    }
+  }
+
+  private static void assertNotSent(Executable call) {
+    String message = assertThrows(NetquorumException.class, call).getMessage();
+    assertTrue(message.contains("before 0.4.0"), message);
   }
 
   @Test

@@ -71,6 +71,14 @@ public final class PathPlanner {
     return switchStates;
   }
 
+  public LinkState getLinkState(int link) {
+    return linkStates.getState(link);
+  }
+
+  public PathFinder getPathFinder(Inventory inventory) {
+    return pathFinders.apply(inventory);
+  }
+
   /** Returns whether fresh reports show each of the directed {@code links} as up. */
   boolean areLinksUp(int[] links) {
     return linkStates.isCurrent()
@@ -186,7 +194,7 @@ public final class PathPlanner {
    * Links into an avoided switch count as full. A {@code NoCapacity} result omits them, since the
    * state machine can check bookings but not the view.
    */
-  PathResult findBestPath(
+  public PathResult findBestPath(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
     return findBestPath(
         bookings, demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths));

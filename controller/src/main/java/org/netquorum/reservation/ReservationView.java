@@ -42,6 +42,32 @@ public record ReservationView(
     return new ReservationView(record, Inventory.EMPTY, /* installed= */ false);
   }
 
+  /** Returns the view of the reservation that a dry run would have created on {@code links}. */
+  public static ReservationView createPreview(
+      String id, Demand demand, long bandwidthMbps, int[] links, Inventory inventory) {
+    ReservationRecord record =
+        new ReservationRecord(
+            id,
+            /* slot= */ -1,
+            /* createdRevision= */ 0,
+            demand,
+            /* bindingLabel= */ 0,
+            ReservationRecord.Phase.ACTIVE,
+            bandwidthMbps,
+            /* revision= */ 0,
+            /* retiredRevision= */ 0,
+            /* modifiedIndex= */ 0,
+            List.of(new PathVersion(/* revision= */ 0, links, new int[links.length], bandwidthMbps)),
+            /* awaitedRevision= */ 0,
+            /* supersededRevision= */ 0,
+            links.length);
+    return new ReservationView(record, inventory, /* installed= */ false);
+  }
+
+  public boolean isPreview() {
+    return record.revision() == 0;
+  }
+
   public static long computeDelayMicros(ReservationRecord record, Inventory inventory) {
     PathVersion path = record.getCurrentPath();
     return path == null ? 0 : inventory.getPathDelayMicros(path.links());

@@ -64,7 +64,7 @@ class ReservationSimulationTest {
           apply a decision differently on one replica ~ state/ReservationStateMachine \
           ~ applyBlock(index, bytes) ~ applyBlock(localId == 1 ? index - 1 : index, bytes) ~ EqualReplicas
           refuse a write that may still apply ~ request/Write \
-          ~ unresolvedCount > 0 || phase == Phase.DECIDED ~ false ~ its refusal
+          ~ attempts.mayHaveEffect() || phase == Phase.DECIDED ~ false ~ its refusal
           apply every attempt of a request ~ admission/RequestRules \
           ~ outcome != null ~ false ~ TruthfulReplies
           read without a quorum ~ ReservationLog \

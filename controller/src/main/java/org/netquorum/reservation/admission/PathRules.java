@@ -48,6 +48,9 @@ final class PathRules {
     if (bindingLabel < 0 || labels == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
+    if (request.getDryRun()) {
+      return Outcome.APPLIED;
+    }
     log.getWriter()
         .addCreate(
             state.findFreeSlot(),

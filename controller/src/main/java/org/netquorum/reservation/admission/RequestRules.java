@@ -76,7 +76,11 @@ final class RequestRules {
       return;
     }
     long idKey = ReservationKeys.hashId(request.getId());
-    Outcome outcome = findEarlierOutcome(request, idKey);
+    Outcome outcome =
+        request.getDryRun() ? decideDryRun(pending, request) : findEarlierOutcome(request, idKey);
+    if (outcome == null && request.getDryRun()) {
+      return;
+    }
     if (outcome == null) {
       boolean isBehindOthers = supersededRetries.isBehindOthers(request);
       if (isBehindOthers
@@ -123,6 +127,17 @@ final class RequestRules {
             request.getCheckedSequence(),
             outcome);
     log.endDecision(DecisionCause.REQUEST, pending);
+  }
+
+  /**
+   * Returns the outcome that the reserve would have, or null if it is deferred. It neither passes
+   * nor raises a fence, and leaves no history.
+   */
+  private @Nullable Outcome decideDryRun(PendingProposal pending, Request request) {
+    Outcome outcome =
+        writeChange(pending, request, state.findRecord(request.getId()), /* isSuperseded= */ false);
+    return refusalDeferrals.checkOutcome(
+        pending, request, List.of(), outcome, () -> restartRequest(pending, request));
   }
 
   /** Decides a request that was deferred. Its earlier searches no longer count. */

@@ -84,8 +84,8 @@ final class Write implements ProposalTracker.Proposer {
   private Phase phase = Phase.QUEUED;
   private @Nullable Demand demand;
 
-  /** See {@link Plan}. */
-  private @Nullable String blockingSwitchId;
+  /** The result of the last search that was proposed. */
+  private @Nullable Plan proposedPlan;
 
   Write(
       WriteContext context,
@@ -372,7 +372,7 @@ final class Write implements ProposalTracker.Proposer {
         failWrite(WriteErrors.createBlockedError(inventory.getSwitch(blockedSwitch).id()));
         return;
       }
-      blockingSwitchId = plan.blockingSwitchId();
+      proposedPlan = plan;
       proposeAttempt(attempts.createAttempt(dispatcher.allocateAttemptId(), search, plan));
     }
   }
@@ -429,10 +429,14 @@ final class Write implements ProposalTracker.Proposer {
     }
     if (outcome == Outcome.APPLIED) {
       phase = Phase.DECIDED;
-      reply.sendResult(demand);
+      if (request.isDryRun()) {
+        reply.sendPreview(Objects.requireNonNull(demand), proposedPlan);
+      } else {
+        reply.sendResult(demand);
+      }
     } else if (outcome.isFinal()) {
       phase = Phase.DECIDED;
-      reply.sendRefusal(state.getLastIndex(), createRefusal(outcome));
+      sendRefusal(outcome);
     } else if (outcome == Outcome.CONFLICT) {
       // The next attempt should see the rest of the block.
       phase = Phase.WAITING;
@@ -440,19 +444,38 @@ final class Write implements ProposalTracker.Proposer {
     } else if (outcome == Outcome.SUPERSEDED) {
       failWrite(start.fence().createRefusal("id \"" + request.id() + "\""));
     } else {
-      failWrite(createRefusal(outcome));
+      failWrite(WriteErrors.createRefusal(outcome, request, context));
     }
   }
 
-  private ApiException createRefusal(Outcome outcome) {
-    return WriteErrors.createRefusal(outcome, request, demand, blockingSwitchId, context);
+  // DECIDED
+
+  private void sendRefusal(Outcome outcome) {
+    long index = state.getLastIndex();
+    if (demand == null || (outcome != Outcome.NO_PATH && outcome != Outcome.NO_CAPACITY)) {
+      reply.sendRefusal(index, WriteErrors.createRefusal(outcome, request, context));
+      return;
+    }
+    ReservationRecord record =
+        request.kind() == Request.Kind.RESIZE ? state.findRecord(request.id()) : null;
+    var analysis =
+        new RefusalAnalysis(
+            context.planner(),
+            new WriteSearch(state.getBookings(), demand, request.bandwidthMbps(), record),
+            proposedPlan == null ? null : proposedPlan.blockingSwitchId());
+    Reason reason = outcome == Outcome.NO_PATH ? Reason.NO_PATH : Reason.NO_CAPACITY;
+    dispatcher
+        .getExplainer()
+        .explainRefusal(analysis, reason, client, request.isDryRun())
+        // The figures reveal the bookings up to now.
+        .thenAccept(error -> reply.sendRefusal(state.getLastIndex(), error));
   }
 
   // FAILED
 
   /** Answers {@code error} if the write certainly has no effect, else {@code OUTCOME_UNKNOWN}. */
   private void failWrite(ApiException error) {
-    boolean mayHaveEffect = attempts.mayHaveEffect() || phase == Phase.DECIDED;
+    boolean mayHaveEffect = !request.isDryRun() && (attempts.mayHaveEffect() || phase == Phase.DECIDED);
     phase = Phase.FAILED;
     reply.sendFailure(
         mayHaveEffect ? WriteErrors.createUnknownOutcomeError(request, error) : error);

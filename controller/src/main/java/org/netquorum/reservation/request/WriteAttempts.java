@@ -72,7 +72,8 @@ final class WriteAttempts {
             .setWaitsForInstall(request.waitsForInstall())
             .setCallId(start.callId())
             .setHasCallerFence(start.fence().isFromCaller())
-            .setIsUnguarded(start.hasRequestId() && !start.fence().isFromCaller());
+            .setIsUnguarded(start.hasRequestId() && !start.fence().isFromCaller() && !request.isDryRun())
+            .setDryRun(request.isDryRun());
     if (start.fence().isFromCaller() && !start.hasRequestId()) {
       attempt.setBodyKey(request.hashBody(0));
     }
@@ -93,7 +94,9 @@ final class WriteAttempts {
   Request.Builder createAttempt(int attemptId, WriteSearch search, Plan plan) {
     Request.Builder attempt = createAttempt(attemptId, search.demand());
     switch (plan.result()) {
-      case PathResult.Found _ -> attempt.addAllCandidates(plan.candidates());
+      case PathResult.Found _ ->
+          attempt.addAllCandidates(
+              request.isDryRun() ? plan.candidates().subList(0, 1) : plan.candidates());
       case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(true));
       case PathResult.NoCapacity(int[] fullLinks) -> {
         // Without candidates or a refusal, the leader searches itself.

@@ -33,6 +33,7 @@ public final class WriteDispatcher implements DecisionListener {
   private final List<Write> startedWrites = new ArrayList<>();
 
   private final SwitchLimits switchLimits;
+  private final RefusalExplainer explainer;
 
   private volatile int windowSize = MIN_WINDOW_SIZE;
   private int lastAttemptId;
@@ -41,6 +42,7 @@ public final class WriteDispatcher implements DecisionListener {
   public WriteDispatcher(WriteContext context, IntSupplier memberCount, RandomGenerator random) {
     this.context = context;
     lastAttemptId = random.nextInt();
+    explainer = new RefusalExplainer(context.stateThread(), context.longSearches());
     switchLimits = new SwitchLimits(context.planner().getSwitchStates(), () -> windowSize);
 
     // Releases relieve an overload, so other writes cannot take their window.
@@ -91,6 +93,10 @@ public final class WriteDispatcher implements DecisionListener {
   void addWrite(Write write) {
     writesByKey.put(write.getQualifiedKey(), write);
     startedWrites.add(write);
+  }
+
+  RefusalExplainer getExplainer() {
+    return explainer;
   }
 
   SwitchLimits getSwitchLimits() {

@@ -1,7 +1,6 @@
 package org.netquorum.reservation.request;
 
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
@@ -15,20 +14,10 @@ import org.netquorum.runtime.WorkScheduler;
 final class WriteErrors {
   private WriteErrors() {}
 
-  /**
-   * Returns the error for an outcome other than {@code APPLIED} and {@code CONFLICT}.
-   *
-   * @param blockingSwitchId an avoided switch on a path that has capacity
-   */
-  static ApiException createRefusal(
-      Outcome outcome,
-      WriteRequest request,
-      @Nullable Demand demand,
-      @Nullable String blockingSwitchId,
-      WriteContext context) {
+  /** Returns the error for a refusal that no search caused; see {@link RefusalAnalysis}. */
+  static ApiException createRefusal(Outcome outcome, WriteRequest request, WriteContext context) {
     ReservationStateMachine state = context.state();
     String id = "id \"" + request.id() + "\"";
-    String path = demand == null ? "of " + id : describeDemand(demand, state.getInventory());
     return switch (outcome) {
       case NOT_FOUND -> new ApiException(Reason.NOT_FOUND, "no reservation has " + id);
       case ID_IN_USE ->
@@ -39,17 +28,11 @@ final class WriteErrors {
               Reason.ALREADY_EXISTS,
               "the match of %s equals that of %s on the same source"
                   .formatted(id, describeMatchHolder(request, state)));
-      case NO_PATH -> new ApiException(Reason.NO_PATH, "there is no path " + path);
-      case NO_CAPACITY -> {
-        String exception =
-            blockingSwitchId == null
-                ? ""
-                : ", except through switch \"%s\", which cannot install rules; see \"netquorum status\""
-                    .formatted(blockingSwitchId);
-        yield new ApiException(
-            Reason.NO_CAPACITY,
-            "bandwidth_mbps " + request.bandwidthMbps() + " fits on no path " + path + exception);
-      }
+      case NO_PATH -> new ApiException(Reason.NO_PATH, "there was no path for " + id);
+      case NO_CAPACITY ->
+          new ApiException(
+              Reason.NO_CAPACITY,
+              "bandwidth_mbps " + request.bandwidthMbps() + " fitted on no path for " + id);
       case LABELS_EXHAUSTED ->
           new ApiException(Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
       case STATE_FULL -> context.stateLimit().createReserveRefusal();
@@ -168,16 +151,5 @@ final class WriteErrors {
     Demand demand = Objects.requireNonNull(request.endpoints()).findDemand(state.getInventory());
     String holderId = demand == null ? null : state.findIdWithSameMatch(demand);
     return holderId == null ? "another reservation" : "reservation \"" + holderId + "\"";
-  }
-
-  private static String describeDemand(Demand demand, Inventory inventory) {
-    String sourceId = inventory.getSwitch(demand.source()).id();
-    String destinationId = inventory.getSwitch(demand.destination()).id();
-    return "from \""
-        + sourceId
-        + "\" to \""
-        + destinationId
-        + "\" within max_delay_us "
-        + demand.maxDelayMicros();
   }
 }

@@ -1,5 +1,8 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.routing.PathResult;
+import org.netquorum.reservation.PathPlanner.Plan;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +79,25 @@ final class WriteReply {
     } else {
       awaitInstallation(record, index);
     }
+  }
+
+  /**
+   * Answers the successful dry run whose decision is being applied.
+   *
+   * @param plan required unless the reservation exists
+   */
+  void sendPreview(Demand demand, @Nullable Plan plan) {
+    ReservationRecord record = state.findRecord(request.id());
+    ReservationView view =
+        record == null
+            ? ReservationView.createPreview(
+                request.id(),
+                demand,
+                request.bandwidthMbps(),
+                ((PathResult.Found) Objects.requireNonNull(plan).result()).links(),
+                state.getInventory())
+            : new ReservationView(record, state.getInventory(), record.isSettled());
+    sendView(view, state.getLastIndex());
   }
 
   /** Answers a retry whose earlier attempt took effect, and whose reservation has ended since. */

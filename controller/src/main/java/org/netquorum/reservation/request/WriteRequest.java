@@ -23,6 +23,7 @@ import org.netquorum.runtime.WorkClass;
  * @param endpoints null unless {@code kind} is {@code RESERVE}
  * @param expectedRevision the revision that the reservation must have, or 0 for any
  * @param cancelRequestId the {@code requestId} of the reserve that a release cancels, or 0
+ * @param isDryRun whether a reserve only asks for its outcome
  * @param isCancelled whether the caller has stopped waiting
  */
 public record WriteRequest(
@@ -35,13 +36,34 @@ public record WriteRequest(
     long expectedRevision,
     long cancelRequestId,
     boolean waitsForInstall,
+    boolean isDryRun,
     BooleanSupplier isCancelled) {
+  /** Creates a write that is not a dry run. */
+  public WriteRequest(
+      Request.Kind kind,
+      String id,
+      long requestId,
+      long retryAgeMillis,
+      long bandwidthMbps,
+      @Nullable Endpoints endpoints,
+      long expectedRevision,
+      long cancelRequestId,
+      boolean waitsForInstall,
+      BooleanSupplier isCancelled) {
+    this(kind, id, requestId, retryAgeMillis, bandwidthMbps, endpoints, expectedRevision, cancelRequestId, waitsForInstall, /* isDryRun= */ false, isCancelled);
+  }
+
+  /** Returns the dry run of this reserve. Its attempts have no effect, so it has no retry age. */
+  public WriteRequest toDryRun() {
+    return new WriteRequest(kind, id, requestId, /* retryAgeMillis= */ 0, bandwidthMbps, endpoints, expectedRevision, cancelRequestId, /* waitsForInstall= */ false, /* isDryRun= */ true, isCancelled);
+  }
+
   /**
    * Returns the key of this write in the request history. It covers the body, so writes that share
    * a {@code requestId} by accident stay distinct. It is stored in the log and must never change.
    */
   public long computeHistoryKey() {
-    return hashBody(requestId);
+    return isDryRun ? ~hashBody(requestId) : hashBody(requestId);
   }
 
   WorkClass getWorkClass() {

@@ -76,6 +76,8 @@ public final class CallFences {
     }
   }
 
+  private static final int API_VERSION = 4;
+
   static final Context.Key<Attempt> ATTEMPT = Context.key("attempt");
 
   private final FenceSource source;
@@ -170,7 +172,7 @@ public final class CallFences {
             : source.awaitCompletedWrites();
     read.whenComplete((_, failure) -> {
       if (failure == null) {
-        observer.onNext(GetFenceResponse.newBuilder().setFence(issueFence()).build());
+        observer.onNext(GetFenceResponse.newBuilder().setFence(issueFence()).setApiVersion(API_VERSION).build());
         observer.onCompleted();
       } else {
         observer.onError(ApiException.fromThrowable(failure).toStatusException());

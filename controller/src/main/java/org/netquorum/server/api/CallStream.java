@@ -281,6 +281,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
         .setFailure(
             CallResult.Failure.newBuilder()
                 .setReason(error.getReason())
+                .setDetails(error.getDetails())
                 .setMessage(Objects.requireNonNull(error.getMessage())));
   }
 

@@ -1,5 +1,7 @@
 package org.netquorum.server.api;
 
+import java.util.HashSet;
+import org.netquorum.api.ErrorDetails;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
@@ -71,6 +73,15 @@ public final class JsonMessageWriter {
               if (!error.getSessionToken().isEmpty()) {
                 generator.writeStringField("session_token", error.getSessionToken());
               }
+              ErrorDetails details = error.getDetails();
+              Set<String> omittedNames = new HashSet<>();
+              if (!details.hasMaxBandwidthMbps()) {
+                omittedNames.add("blocking_links");
+              }
+              if (!details.hasDownCount()) {
+                omittedNames.add("down_ids");
+              }
+              JsonTranscoder.writeFields(generator, details, omittedNames);
               generator.writeEndObject();
             })
         .toByteArray();

@@ -60,9 +60,11 @@ public final class ReservationGrpcService
   public void reserve(ReserveRequest request, StreamObserver<Reservation> observer) {
     Replies.reply(
         observer,
-        () ->
-            submitWrite(RequestParser.parseReserve(request))
-                .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
+        () -> {
+          WriteRequest write = RequestParser.parseReserve(request);
+          return submitWrite(request.getDryRun() ? write.toDryRun() : write)
+              .thenApply(view -> encodeReserveResult(view.orElseThrow()));
+        });
   }
 
   @Override
@@ -147,6 +149,11 @@ public final class ReservationGrpcService
             attempt.callId()),
         reply);
     return handedReply;
+  }
+
+  private Reservation encodeReserveResult(ReservationView view) {
+    Reservation reservation = encoder.encodeReservation(view);
+    return view.isPreview() ? reservation.toBuilder().clearState().build() : reservation;
   }
 
   private ListReservationsResponse encodePage(ReservationReader.Page page) {

@@ -1,0 +1,215 @@
+package org.netquorum.reservation.request;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.BlockingLink;
+import org.netquorum.api.ErrorDetails;
+import org.netquorum.api.Reason;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.SwitchState;
+import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.routing.PathQuery;
+import org.netquorum.routing.PathResult;
+
+/**
+ * Finds out why a search had no result, and what would have one. It reads the bookings and the view
+ * after the refusal, and states only what still holds then. Runs on any thread.
+ */
+final class RefusalAnalysis {
+  private static final int MAX_BLOCKING_LINK_COUNT = 16;
+
+  private final PathPlanner planner;
+  private final WriteSearch search;
+  private final LinkBookings bookings;
+  private final Inventory inventory;
+  private final Demand demand;
+  private final @Nullable String blockingSwitchId;
+
+  /** {@code blockingSwitchId} is that of the {@link PathPlanner.Plan}. */
+  RefusalAnalysis(PathPlanner planner, WriteSearch search, @Nullable String blockingSwitchId) {
+    this.planner = planner;
+    this.search = search;
+    this.blockingSwitchId = blockingSwitchId;
+    bookings = search.bookings();
+    inventory = bookings.getInventory();
+    demand = search.demand();
+  }
+
+  /** Returns the error without a search, and so without figures. */
+  ApiException createPlainError(Reason reason) {
+    if (reason == Reason.NO_CAPACITY) {
+      return new ApiException(reason, describeMissingCapacity());
+    }
+    String cause = findEndpointCause();
+    return createNoPathError(
+        cause == null
+            ? "working links do not connect them, or exceed max_delay_us " + demand.maxDelayMicros()
+            : cause);
+  }
+
+  /** {@code reason} is {@code NO_PATH} or {@code NO_CAPACITY}. */
+  ApiException createExplainedError(Reason reason) {
+    return reason == Reason.NO_PATH ? explainMissingPath() : explainMissingCapacity();
+  }
+
+  private ApiException explainMissingPath() {
+    if (findEndpointCause() != null) {
+      return createPlainError(Reason.NO_PATH);
+    }
+    int[] working = findLinks(Long.MAX_VALUE, _ -> true, planner::getLinkState);
+    int[] shortest = findLinks(Long.MAX_VALUE, _ -> true, _ -> LinkState.UP);
+    if (shortest == null) {
+      return createNoPathError("no links of the inventory connect them");
+    }
+    String downLink = describeDownLink(shortest);
+    if (working == null) {
+      return downLink == null
+          ? createPlainError(Reason.NO_PATH)
+          : createNoPathError("no links that are known to be up connect them; " + downLink);
+    }
+    long delayMicros = inventory.getPathDelayMicros(working);
+    if (delayMicros <= demand.maxDelayMicros()) {
+      return createPlainError(Reason.NO_PATH);
+    }
+    String cause =
+        "the shortest working path has delay_us %d, above max_delay_us %d"
+            .formatted(delayMicros, demand.maxDelayMicros());
+    if (downLink != null && inventory.getPathDelayMicros(shortest) <= demand.maxDelayMicros()) {
+      cause += ", because " + downLink;
+    }
+    return createNoPathError(cause)
+        .withDetails(ErrorDetails.newBuilder().setMinDelayUs(delayMicros).build());
+  }
+
+  private @Nullable String findEndpointCause() {
+    String cause = findEndpointCause("source", demand.source());
+    return cause == null ? findEndpointCause("destination", demand.destination()) : cause;
+  }
+
+  private @Nullable String findEndpointCause(String role, int switchIndex) {
+    int[] links = inventory.getOutgoingLinks(switchIndex);
+    if (links.length == 0) {
+      return "the " + role + " has no link in the inventory";
+    }
+    if (!Arrays.stream(links).allMatch(link -> planner.getLinkState(link) == LinkState.DOWN)) {
+      return null;
+    }
+    return planner.getSwitchStates().getSwitchState(switchIndex) == SwitchState.UNREACHABLE
+        ? "the " + role + " is unreachable, and all its links are down"
+        : "all links of the " + role + " are down";
+  }
+
+  private @Nullable String describeDownLink(int[] links) {
+    return Arrays.stream(links)
+        .filter(link -> planner.getLinkState(link) == LinkState.DOWN)
+        .mapToObj(link -> describeLink(link) + " is down")
+        .findFirst()
+        .orElse(null);
+  }
+
+  private ApiException explainMissingCapacity() {
+    // Bisects between a bandwidth that fits and one that does not.
+    int[] widest = null;
+    long fittingMbps = 0;
+    for (long refusedMbps = search.bandwidthMbps() + 1; refusedMbps - fittingMbps > 1; ) {
+      long testedMbps = (fittingMbps + refusedMbps) / 2;
+      if (planner.findBestPath(bookings, demand, testedMbps, search.getHeldPaths())
+          instanceof PathResult.Found(int[] links)) {
+        widest = links;
+        fittingMbps = testedMbps;
+      } else {
+        refusedMbps = testedMbps;
+      }
+    }
+    if (fittingMbps == search.bandwidthMbps()) {
+      return createPlainError(Reason.NO_CAPACITY);
+    }
+    ErrorDetails.Builder details = ErrorDetails.newBuilder().setMaxBandwidthMbps(fittingMbps);
+    IntSet blockingLinks = findBlockingLinks(widest);
+    blockingLinks.forEach(link -> details.addBlockingLinks(encodeLink(link)));
+    String message = describeMissingCapacity() + "; at most " + fittingMbps + " Mbit/s fit";
+    if (!blockingLinks.isEmpty()) {
+      message += ", limited by " + describeLink(blockingLinks.iterator().nextInt());
+    }
+    return new ApiException(Reason.NO_CAPACITY, message).withDetails(details.build());
+  }
+
+  /**
+   * Returns the full links of the {@code widest} path, and then those of the shortest paths that
+   * avoid all links so far. Unless the result has the maximum size, every path crosses one of them.
+   */
+  private IntSet findBlockingLinks(int @Nullable [] widest) {
+    IntSet blockingLinks = new IntLinkedOpenHashSet();
+    int[] path = widest == null ? findPathAvoiding(blockingLinks) : widest;
+    while (path != null) {
+      int previousCount = blockingLinks.size();
+      Arrays.stream(path)
+          .filter(link -> !bookings.canAddPath(link, search.bandwidthMbps(), search.getHeldPaths()))
+          .limit(MAX_BLOCKING_LINK_COUNT - previousCount)
+          .forEach(blockingLinks::add);
+      path = blockingLinks.size() == previousCount ? null : findPathAvoiding(blockingLinks);
+    }
+    return blockingLinks;
+  }
+
+  private int @Nullable [] findPathAvoiding(IntSet links) {
+    return findLinks(demand.maxDelayMicros(), link -> !links.contains(link), planner::getLinkState);
+  }
+
+  private int @Nullable [] findLinks(
+      long maxDelayMicros, IntPredicate isAllowed, IntFunction<LinkState> states) {
+    var query = new PathQuery(demand.source(), demand.destination(), maxDelayMicros, isAllowed);
+    return planner.getPathFinder(inventory).findLinks(query, states).links();
+  }
+
+  private BlockingLink encodeLink(int link) {
+    return BlockingLink.newBuilder()
+        .setSource(getSwitchId(inventory.getSource(link)))
+        .setTarget(getSwitchId(inventory.getTarget(link)))
+        .setSourcePort(inventory.getSourcePort(link))
+        .setTargetPort(inventory.getTargetPort(link))
+        .setFreeMbps(bookings.getFreeMbps(link))
+        .build();
+  }
+
+  private ApiException createNoPathError(String cause) {
+    return new ApiException(Reason.NO_PATH, "there is no path " + describeEnds() + ": " + cause);
+  }
+
+  private String describeMissingCapacity() {
+    return "bandwidth_mbps %d fits on no path %s within max_delay_us %d%s"
+        .formatted(
+            search.bandwidthMbps(),
+            describeEnds(),
+            demand.maxDelayMicros(),
+            blockingSwitchId == null
+                ? ""
+                : ", except through switch \"%s\", which cannot install rules; see \"netquorum status\""
+                    .formatted(blockingSwitchId));
+  }
+
+  private String describeEnds() {
+    return "from \"%s\" to \"%s\""
+        .formatted(getSwitchId(demand.source()), getSwitchId(demand.destination()));
+  }
+
+  private String describeLink(int link) {
+    return "the link from \"%s\" port %s to \"%s\""
+        .formatted(
+            getSwitchId(inventory.getSource(link)),
+            Integer.toUnsignedString(inventory.getSourcePort(link)),
+            getSwitchId(inventory.getTarget(link)));
+  }
+
+  private String getSwitchId(int switchIndex) {
+    return inventory.getSwitch(switchIndex).id();
+  }
+}
