@@ -1,11 +1,11 @@
 package org.netquorum.api;
 
-import java.util.List;
-import io.grpc.protobuf.ProtoUtils;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.ProtoUtils;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ public class ApiException extends RuntimeException {
 
   private static final Metadata.Key<ErrorDetails> DETAILS_KEY =
       Metadata.Key.of(
-          "netquorum-details-bin", ProtoUtils.metadataMarshaller(ErrorDetails.getDefaultInstance()));
+          "netquorum-details-bin",
+          ProtoUtils.metadataMarshaller(ErrorDetails.getDefaultInstance()));
 
   /** For the message and the details together. */
   private static final int MAX_ENCODED_LENGTH = 7 << 10;

@@ -31,6 +31,9 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
   @Option(names = "--dry-run", description = "Show the changes or the refusal, and change nothing.")
   private boolean dryRun;
 
+  @Option(names = "--force", description = "Raise delays even if reservations become DOWN.")
+  private boolean isForced;
+
   @Override
   LoadTopologyResponse sendRequest(NetquorumClient client) throws IOException {
     if (!command.commandLine().getParseResult().hasMatchedOption("--default-regions")) {
@@ -58,7 +61,7 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
     PrintWriter progress = command.commandLine().getErr();
     file.summary().forEach(line -> progress.println(Table.escapeText(line)));
     return client.loadTopology(
-        file.createLoadRequest(stored).toBuilder().setDryRun(dryRun).build());
+        file.createLoadRequest(stored).toBuilder().setDryRun(dryRun).setForce(isForced).build());
   }
 
   @Override
@@ -84,16 +87,30 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
         response.getChangedValuesCount() < response.getChangedValueCount()
             ? " (the first " + response.getChangedValuesCount() + " are shown)"
             : "");
-    if (dryRun) {
-      output.println("dry run: the inventory is unchanged");
-    } else {
-      printSize(response, output);
-    }
+    printResult(response, dryRun, output);
   }
 
-  static void printSize(LoadTopologyResponse response, PrintWriter output) {
-    output.printf(
-        "the inventory has %d switches and %d links%n",
-        response.getSwitchCount(), response.getLinkCount());
+  /** Prints the affected reservations, and then the size of the inventory. */
+  static void printResult(LoadTopologyResponse response, boolean isDryRun, PrintWriter output) {
+    int affectedCount = response.getMovedCount() + response.getDownCount();
+    if (affectedCount > 0) {
+      Table effects = new Table("RESERVATION", "EFFECT");
+      response.getMovedIdsList().forEach(id -> effects.addRow(id, "moved"));
+      response.getDownIdsList().forEach(id -> effects.addRow(id, "DOWN"));
+      effects.print(output);
+      int listedCount = response.getMovedIdsCount() + response.getDownIdsCount();
+      output.printf(
+          "reservations moved: %d, DOWN: %d%s%n",
+          response.getMovedCount(),
+          response.getDownCount(),
+          listedCount < affectedCount ? " (" + listedCount + " are shown)" : "");
+    }
+    if (isDryRun) {
+      output.println("dry run: the inventory is unchanged");
+    } else {
+      output.printf(
+          "the inventory has %d switches and %d links%n",
+          response.getSwitchCount(), response.getLinkCount());
+    }
   }
 }

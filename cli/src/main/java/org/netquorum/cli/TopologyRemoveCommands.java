@@ -13,9 +13,24 @@ import picocli.CommandLine.Parameters;
 final class TopologyRemoveCommands {
   private TopologyRemoveCommands() {}
 
+  abstract static class Removal extends ClientCommand<LoadTopologyResponse> {
+    @Option(names = "--force", description = "Remove it even if reservations become DOWN.")
+    boolean isForced;
+
+    @Option(
+        names = "--dry-run",
+        description = "List the reservations that would move or become DOWN, and change nothing.")
+    boolean isDryRun;
+
+    @Override
+    void printResponse(LoadTopologyResponse response, PrintWriter output) {
+      TopologyLoadCommand.printResult(response, isDryRun, output);
+    }
+  }
+
   @Command(name = "remove-link", description = "Remove a link, and reroute its reservations.")
   @SuppressWarnings("NullAway.Init")
-  static final class RemoveLink extends ClientCommand<LoadTopologyResponse> {
+  static final class RemoveLink extends Removal {
     @Parameters(index = "0", paramLabel = "SWITCH", description = "The switch at either end.")
     private String switchId;
 
@@ -25,12 +40,12 @@ final class TopologyRemoveCommands {
     @Override
     LoadTopologyResponse sendRequest(NetquorumClient client) {
       return client.removeLink(
-          RemoveLinkRequest.newBuilder().setSwitch(switchId).setPort(port).build());
-    }
-
-    @Override
-    void printResponse(LoadTopologyResponse response, PrintWriter output) {
-      TopologyLoadCommand.printSize(response, output);
+          RemoveLinkRequest.newBuilder()
+              .setSwitch(switchId)
+              .setPort(port)
+              .setForce(isForced)
+              .setDryRun(isDryRun)
+              .build());
     }
   }
 
@@ -38,7 +53,7 @@ final class TopologyRemoveCommands {
       name = "remove-switch",
       description = "Remove a switch with its links, and reroute the reservations that cross it.")
   @SuppressWarnings("NullAway.Init")
-  static final class RemoveSwitch extends ClientCommand<LoadTopologyResponse> {
+  static final class RemoveSwitch extends Removal {
     @Parameters(index = "0", paramLabel = "SWITCH", description = "The switch's id.")
     private String id;
 
@@ -54,12 +69,9 @@ final class TopologyRemoveCommands {
           RemoveSwitchRequest.newBuilder()
               .setId(id)
               .setReleaseReservations(releasesReservations)
+              .setForce(isForced)
+              .setDryRun(isDryRun)
               .build());
-    }
-
-    @Override
-    void printResponse(LoadTopologyResponse response, PrintWriter output) {
-      TopologyLoadCommand.printSize(response, output);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.netquorum.client;
 
-import org.netquorum.api.ReserveRequest;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.Metadata;
@@ -13,6 +12,9 @@ import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.ReserveRequest;
 
 /** An attempt of a write as two gRPC calls to one controller: the first gets the fence. */
 final class FencedTransmission<Q, R>
@@ -60,6 +62,8 @@ final class FencedTransmission<Q, R>
   static boolean needsVersionCheck(Object request) {
     return switch (request) {
       case ReserveRequest reserve -> reserve.getDryRun();
+      case RemoveLinkRequest removal -> removal.getDryRun() || !removal.getForce();
+      case RemoveSwitchRequest removal -> removal.getDryRun() || !removal.getForce();
       default -> false;
     };
   }

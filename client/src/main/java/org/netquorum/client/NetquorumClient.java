@@ -202,12 +202,15 @@ public final class NetquorumClient implements AutoCloseable {
     return await(loadTopologyAsync(request));
   }
 
-  /** Removes a link; its reservations are rerouted or become {@code DOWN}. */
+  /**
+   * Removes a link, and reroutes its reservations. Without {@code force}, it fails if one would
+   * become {@code DOWN}, and {@link NetquorumException#getDetails} has their ids.
+   */
   public LoadTopologyResponse removeLink(RemoveLinkRequest request) {
     return await(callForValue(InventoryServiceGrpc.getRemoveLinkMethod(), request));
   }
 
-  /** Removes a switch and its links. */
+  /** Removes a switch and its links, like {@link #removeLink}. */
   public LoadTopologyResponse removeSwitch(RemoveSwitchRequest request) {
     return await(callForValue(InventoryServiceGrpc.getRemoveSwitchMethod(), request));
   }

@@ -1,7 +1,5 @@
 package org.netquorum.client;
 
-import org.junit.jupiter.api.function.Executable;
-import org.netquorum.api.ReserveRequest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,9 +13,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 
 /** Writes that the client must not send. */
@@ -48,6 +50,10 @@ class WriteGuardTest {
       for (int count = 0; count < 20; count++) {
         assertNotSent(() -> client.reserve(ReserveRequest.newBuilder().setDryRun(true).build()));
       }
+      assertNotSent(() -> client.removeLink(RemoveLinkRequest.getDefaultInstance()));
+      assertNotSent(() ->
+          client.removeSwitch(
+              RemoveSwitchRequest.newBuilder().setForce(true).setDryRun(true).build()));
       assertEquals(List.of(), controller.requests);
     }
   }

@@ -1,11 +1,13 @@
 package org.netquorum.reservation;
 
 import java.util.List;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.admission.PathSearch;
+import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
@@ -35,6 +37,12 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
     List<Route> routes = planner.planRestoration(bookings, record, _ -> 0).candidates();
     counters.increment(routes.isEmpty() ? Counter.REPAIR_FAILED : Counter.REPAIR_PATH);
     return routes;
+  }
+
+  @Override
+  public RestorationSimulator.RouteSource createDetourSearch(Inventory base, Inventory changed) {
+    PathPlanner detours = planner.assumeChange(base, changed);
+    return (bookings, record) -> detours.planRestoration(bookings, record, _ -> 0).candidates();
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -21,6 +22,7 @@ import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinder;
 import org.netquorum.routing.PathFinder.SearchResult;
+import org.netquorum.routing.PathFinders;
 import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
 
@@ -69,6 +71,29 @@ public final class PathPlanner {
 
   public SwitchStateTable getSwitchStates() {
     return switchStates;
+  }
+
+  /** Returns a planner that treats the directed links that {@code isFailed} selects as down. */
+  public PathPlanner assumeFailure(IntPredicate isFailed) {
+    return new PathPlanner(pathFinders, new ChangedLinkStates(linkStates, isFailed), switchStates);
+  }
+
+  /**
+   * Returns a planner for the network after a change of {@code base} that is not applied. The links
+   * that the change adds are not known to work, so they count as down.
+   */
+  public PathPlanner assumeChange(Inventory base, Inventory changed) {
+    int linkCount = base.getDirectedLinkCount();
+    boolean hasSameGraph =
+        changed.getSwitchCount() == base.getSwitchCount()
+            && IntStream.range(0, linkCount)
+                .allMatch(link -> changed.getDelayMicros(link) == base.getDelayMicros(link));
+    // The shared finders are cached by revision, and that of a change may never exist.
+    PathFinder finder =
+        hasSameGraph ? pathFinders.apply(base) : PathFinders.createUnindexed(changed);
+    return new PathPlanner(_ -> finder, linkStates, switchStates)
+        .assumeFailure(
+            link -> link >= linkCount || base.isLinkRemoved(link) || changed.isLinkRemoved(link));
   }
 
   public LinkState getLinkState(int link) {

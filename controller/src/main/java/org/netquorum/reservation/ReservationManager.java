@@ -145,7 +145,7 @@ public final class ReservationManager {
             random);
     reader = new ReservationReader(log, state);
     inventoryLoader =
-        new InventoryLoader(log, state, stateLimit, scheduler, backgroundPool, random);
+        new InventoryLoader(log, state, stateLimit, planner, scheduler, backgroundPool, random);
     retirements = new RetirementProposer(log, state, scheduler);
     renewals = new RenewalProposer(log, state, scheduler);
     truncations = new TruncationProposer(log, state);

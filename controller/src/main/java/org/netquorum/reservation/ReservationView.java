@@ -55,9 +55,10 @@ public record ReservationView(
             ReservationRecord.Phase.ACTIVE,
             bandwidthMbps,
             /* revision= */ 0,
-            /* retiredRevision= */ 0,
+            /* confirmedRevision= */ 0,
             /* modifiedIndex= */ 0,
-            List.of(new PathVersion(/* revision= */ 0, links, new int[links.length], bandwidthMbps)),
+            List.of(
+                new PathVersion(/* revision= */ 0, links, new int[links.length], bandwidthMbps)),
             /* awaitedRevision= */ 0,
             /* supersededRevision= */ 0,
             links.length);

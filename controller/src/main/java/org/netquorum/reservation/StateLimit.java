@@ -75,7 +75,7 @@ public final class StateLimit {
     return null;
   }
 
-  private MemoryBudget getBudget() {
+  public MemoryBudget getBudget() {
     return new MemoryBudget(smallestHeap.get().getSizeBytes());
   }
 

@@ -1,6 +1,5 @@
 package org.netquorum.server;
 
-import org.netquorum.reservation.state.RequestLimits;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.concurrent.Executor;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.HeapStore;
 import org.netquorum.runtime.PeerTransport;

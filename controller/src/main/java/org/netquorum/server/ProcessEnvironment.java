@@ -1,6 +1,5 @@
 package org.netquorum.server;
 
-import org.netquorum.reservation.state.RequestLimits;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -19,6 +18,7 @@ import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.HeapStore;
 import org.netquorum.runtime.Scheduler;

@@ -45,7 +45,7 @@ class AbandonedInventoryWriteTest {
     var fence = new WriteFence(oldFence.logIndex() + 1, oldFence.sequence() + 1, 0, true);
     cluster.replicas.getLast().withholdsProposals = true;
     if (isRemoval) {
-      loader.removeSwitch("c", false, fence, reply);
+      loader.removeSwitch(ScriptedCluster.createForcedRemoval("c", false), fence, reply);
     } else {
       loader.loadTopology(createTopology("a b 1000 10"), fence, reply);
     }
@@ -64,7 +64,7 @@ class AbandonedInventoryWriteTest {
   @Test
   void linkRemovalDoesNotUndoALaterLoad() {
     cluster.await(cluster.loadTopology(createTopology("a b 400 10")));
-    loader.removeLink("b", 1, oldFence, reply);
+    loader.removeLink(ScriptedCluster.createForcedRemoval("b", 1), oldFence, reply);
     cluster.assertRefused(Reason.STALE_FENCE, reply);
     assertEquals(1, cluster.getState().getInventory().getPresentLinkCount());
   }
@@ -117,7 +117,7 @@ class AbandonedInventoryWriteTest {
   void switchRemovalReleasesLaterReservationsOnlyWithANewFence() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 100));
     cluster.scheduler.repeat(7_000_000, () -> cluster.resize("r", 200));
-    loader.removeSwitch("b", true, oldFence, reply);
+    loader.removeSwitch(ScriptedCluster.createForcedRemoval("b", true), oldFence, reply);
     cluster.assertRefused(Reason.STALE_FENCE, reply);
     assertNotNull(cluster.getState().findRecord("r"));
 
@@ -125,7 +125,7 @@ class AbandonedInventoryWriteTest {
     WriteFence renewed = cluster.takeFence();
     cluster.advanceMillis(200);
     CompletableFuture<InventoryUpdate> repeated = new CompletableFuture<>();
-    loader.removeSwitch("b", true, renewed, repeated);
+    loader.removeSwitch(ScriptedCluster.createForcedRemoval("b", true), renewed, repeated);
     cluster.await(repeated);
     assertNull(cluster.getState().findRecord("r"));
   }
@@ -133,7 +133,10 @@ class AbandonedInventoryWriteTest {
   @Test
   void proposalNamesTheTokenThatTheLeaderMustCheck() {
     cluster.replicas.getLast().withholdsProposals = true;
-    loader.removeLink("b", 1, oldFence.withRequest(77, ConnectionOrder.NONE), reply);
+    loader.removeLink(
+        ScriptedCluster.createForcedRemoval("b", 1),
+        oldFence.withRequest(77, ConnectionOrder.NONE),
+        reply);
     cluster.advanceMillis(10);
     assertEquals(77, cluster.withheldProposals.getFirst().proposal().getTokenId());
   }

@@ -75,7 +75,13 @@ final class FencedWriter {
     manager.submitWrite(
         client,
         request,
-        new WriteStart(fence, sequenceBeforeRequest, firstSentNanos, scheduler.getNanos(), !omitsRequestId, callId),
+        new WriteStart(
+            fence,
+            sequenceBeforeRequest,
+            firstSentNanos,
+            scheduler.getNanos(),
+            !omitsRequestId,
+            callId),
         attempt);
   }
 }

@@ -81,7 +81,11 @@ class InventoryContentionTest {
     var staleFence = cluster.takeFence();
     cluster.await(cluster.loadTopology(createTopology("a b 400 10")));
     for (ScriptedCluster.Replica origin : cluster.replicas.subList(1, 3)) {
-      origin.manager.getInventoryLoader().removeLink("a", 1, staleFence, new CompletableFuture<>());
+      origin
+          .manager
+          .getInventoryLoader()
+          .removeLink(
+              ScriptedCluster.createForcedRemoval("a", 1), staleFence, new CompletableFuture<>());
       cluster.advanceMillis(10);
     }
     var deferred = cluster.loadTopology(createTopology("a b 500 10"));
@@ -110,7 +114,10 @@ class InventoryContentionTest {
         .getFirst()
         .manager
         .getInventoryLoader()
-        .removeLink("a", 1, cluster.takeFence().withRequest(77, ConnectionOrder.NONE), deferred);
+        .removeLink(
+            ScriptedCluster.createForcedRemoval("a", 1),
+            cluster.takeFence().withRequest(77, ConnectionOrder.NONE),
+            deferred);
     cluster.advanceMillis(100);
     assertFalse(deferred.isDone());
     cluster.admission.setTokenValidator(tokenId -> tokenId != 77);
@@ -157,7 +164,11 @@ class InventoryContentionTest {
 
   private CompletableFuture<InventoryUpdate> startRemoval(String switchId, int port) {
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
-    distant.manager.getInventoryLoader().removeLink(switchId, port, cluster.takeFence(), reply);
+    distant
+        .manager
+        .getInventoryLoader()
+        .removeLink(
+            ScriptedCluster.createForcedRemoval(switchId, port), cluster.takeFence(), reply);
     return reply;
   }
 

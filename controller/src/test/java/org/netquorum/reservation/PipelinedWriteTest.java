@@ -31,7 +31,7 @@ class PipelinedWriteTest {
     assertEquals(500, cluster.getState().getInventory().getCapacityMbps(0));
 
     CompletableFuture<InventoryUpdate> removal = new CompletableFuture<>();
-    loader.removeSwitch("a", true, createNextFence(), removal);
+    loader.removeSwitch(ScriptedCluster.createForcedRemoval("a", true), createNextFence(), removal);
     assertEquals(0, cluster.await(removal).inventory().getPresentLinkCount());
     cluster.await(startLoad(600));
     cluster.await(startReserve());

@@ -25,7 +25,13 @@ class RefusalCauseTest {
   // Link 0 is the direct path from a to b; links 1 and 2 are a detour.
   private final ScriptedCluster cluster =
       new ScriptedCluster(
-          "a b 1000 10", "a c 2000 20", "c b 600 20", "a dead-end 1 1", "b d 5000 5", "d e 5000 5", "x y 100 1");
+          "a b 1000 10",
+          "a c 2000 20",
+          "c b 600 20",
+          "a dead-end 1 1",
+          "b d 5000 5",
+          "d e 5000 5",
+          "x y 100 1");
 
   @Test
   void deadEndpointIsNamedInsteadOfTheDelayBound() {
@@ -36,7 +42,8 @@ class RefusalCauseTest {
         error.getMessage());
     assertFalse(error.getDetails().hasMinDelayUs());
     assertMessageEnd(
-        "all links of the source are down", cluster.assertRefused(Reason.NO_PATH, reserve("e", "a", 1, 1000)));
+        "all links of the source are down",
+        cluster.assertRefused(Reason.NO_PATH, reserve("e", "a", 1, 1000)));
   }
 
   @Test
@@ -165,7 +172,16 @@ class RefusalCauseTest {
       String source, String destination, long bandwidthMbps, long maxDelayMicros) {
     var endpoints = new WriteRequest.Endpoints(source, destination, maxDelayMicros, null);
     return new WriteRequest(
-        Request.Kind.RESERVE, "r", REQUEST_ID, 0, bandwidthMbps, endpoints, 0, 0, true, () -> false);
+        Request.Kind.RESERVE,
+        "r",
+        REQUEST_ID,
+        0,
+        bandwidthMbps,
+        endpoints,
+        0,
+        0,
+        true,
+        () -> false);
   }
 
   private CompletableFuture<Optional<ReservationView>> submit(WriteRequest request) {

@@ -326,7 +326,8 @@ class RemovalScenariosTest {
         .getFirst()
         .manager
         .getInventoryLoader()
-        .removeLink(switchId, port, cluster.takeFence(), reply);
+        .removeLink(
+            ScriptedCluster.createForcedRemoval(switchId, port), cluster.takeFence(), reply);
     return reply;
   }
 
@@ -337,7 +338,10 @@ class RemovalScenariosTest {
         .getFirst()
         .manager
         .getInventoryLoader()
-        .removeSwitch(id, releasesReservations, cluster.takeFence(), reply);
+        .removeSwitch(
+            ScriptedCluster.createForcedRemoval(id, releasesReservations),
+            cluster.takeFence(),
+            reply);
     return reply;
   }
 }

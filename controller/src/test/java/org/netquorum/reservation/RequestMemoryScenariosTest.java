@@ -83,16 +83,19 @@ class RequestMemoryScenariosTest {
     cluster.leader.endLeadership();
     cluster.reloadSnapshots(header -> header.clearCancelledReserves());
     cluster.leader.startLeadership();
-    cluster.assertRefused(Reason.NOT_FOUND, submitUnguarded(TOKEN, Request.Kind.RESERVE, "r", 21, 10));
+    cluster.assertRefused(
+        Reason.NOT_FOUND, submitUnguarded(TOKEN, Request.Kind.RESERVE, "r", 21, 10));
   }
 
   @Test
   void lateRetryOfARefusedWriteGetsTheSameRefusal() {
     cluster.await(cluster.reserve(1, "large", "a", "b", 10_000));
-    cluster.assertRefused(Reason.NO_CAPACITY, submitUnguarded(TOKEN, Request.Kind.RESERVE, "r", 11, 10));
+    cluster.assertRefused(
+        Reason.NO_CAPACITY, submitUnguarded(TOKEN, Request.Kind.RESERVE, "r", 11, 10));
     cluster.await(cluster.release("large"));
     evictHistory();
-    cluster.assertRefused(Reason.NO_CAPACITY, submitUnguarded(TOKEN, Request.Kind.RESERVE, "r", 11, 10));
+    cluster.assertRefused(
+        Reason.NO_CAPACITY, submitUnguarded(TOKEN, Request.Kind.RESERVE, "r", 11, 10));
   }
 
   @Test
@@ -108,8 +111,10 @@ class RequestMemoryScenariosTest {
 
     // A retry, a write with a fence and one without a request_id need no entry.
     cluster.await(submitUnguarded(BUSY_TOKEN, Request.Kind.RESERVE, "first", 11, 10));
-    cluster.await(submit(BUSY_TOKEN, true, true, createRequest(Request.Kind.RESERVE, "fenced", 13, 10, 0)));
-    cluster.await(submit(BUSY_TOKEN, false, false, createRequest(Request.Kind.RESERVE, "plain", 14, 10, 0)));
+    cluster.await(
+        submit(BUSY_TOKEN, true, true, createRequest(Request.Kind.RESERVE, "fenced", 13, 10, 0)));
+    cluster.await(
+        submit(BUSY_TOKEN, false, false, createRequest(Request.Kind.RESERVE, "plain", 14, 10, 0)));
     assertEquals(SHARED_COUNT, getMemory().getEntryCount());
 
     for (long tokenId : new long[] {TOKEN, 3, 4}) {
@@ -180,7 +185,9 @@ class RequestMemoryScenariosTest {
     assertEquals(1800, cluster.getBookedMbps(0));
   }
 
-  /** Sends unguarded releases of an absent id until one is refused, and returns the number before. */
+  /**
+   * Sends unguarded releases of an absent id until one is refused, and returns the number before.
+   */
   private int fillMemory(long tokenId) {
     for (int count = 0; ; count++) {
       var reply = submitUnguarded(tokenId, Request.Kind.RELEASE, "absent", ++lastRequestId, 0);
@@ -211,7 +218,11 @@ class RequestMemoryScenariosTest {
 
   private CompletableFuture<Optional<ReservationView>> cancelReserve(
       long tokenId, String id, long cancelRequestId) {
-    return submit(tokenId, true, true, createRequest(Request.Kind.RELEASE, id, ++lastRequestId, 0, cancelRequestId));
+    return submit(
+        tokenId,
+        true,
+        true,
+        createRequest(Request.Kind.RELEASE, id, ++lastRequestId, 0, cancelRequestId));
   }
 
   private CompletableFuture<Optional<ReservationView>> submitUnguarded(

@@ -148,18 +148,19 @@ class RetryScenariosTest {
     long callId = requestId + 100;
     var attempt =
         new CallFences.Attempt(
-                fence,
-                FenceSource.WITHOUT_LOG,
-                callId,
-                fence.nanos(),
-                fence.nanos(),
-                coversRetryAge);
+            fence, FenceSource.WITHOUT_LOG, callId, fence.nanos(), fence.nanos(), coversRetryAge);
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
     ReservationManager manager = cluster.replicas.getFirst().manager;
     manager.submitWrite(
         ClientId.LOCAL,
         request,
-        new WriteStart(fence, attempt.getSequenceBeforeRequest(request.retryAgeMillis()), attempt.getFirstSentNanos(request.retryAgeMillis()), fence.nanos(), true, callId),
+        new WriteStart(
+            fence,
+            attempt.getSequenceBeforeRequest(request.retryAgeMillis()),
+            attempt.getFirstSentNanos(request.retryAgeMillis()),
+            fence.nanos(),
+            true,
+            callId),
         reply);
     try {
       return cluster.await(reply).orElseThrow().record().bandwidthMbps() + " Mbit/s";

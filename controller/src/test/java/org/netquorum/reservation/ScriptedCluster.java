@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -22,8 +21,11 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Demand;
 import org.netquorum.model.FlowCacheLag;
@@ -36,10 +38,12 @@ import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Proposal;
@@ -244,6 +248,11 @@ final class ScriptedCluster {
     }
 
     @Override
+    public RestorationSimulator.RouteSource createDetourSearch(Inventory base, Inventory changed) {
+      return search.createDetourSearch(base, changed);
+    }
+
+    @Override
     public boolean areLinksUp(int[] links) {
       return search.areLinksUp(links);
     }
@@ -313,10 +322,26 @@ final class ScriptedCluster {
     return reply;
   }
 
+  static RemoveLinkRequest createForcedRemoval(String switchId, int port) {
+    return RemoveLinkRequest.newBuilder().setSwitch(switchId).setPort(port).setForce(true).build();
+  }
+
+  static RemoveSwitchRequest createForcedRemoval(String id, boolean releasesReservations) {
+    return RemoveSwitchRequest.newBuilder()
+        .setId(id)
+        .setReleaseReservations(releasesReservations)
+        .setForce(true)
+        .build();
+  }
+
   /** Removes the switch and releases its reservations. */
   CompletableFuture<InventoryUpdate> removeSwitch(String id) {
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
-    replicas.getFirst().manager.getInventoryLoader().removeSwitch(id, true, takeFence(), reply);
+    replicas
+        .getFirst()
+        .manager
+        .getInventoryLoader()
+        .removeSwitch(createForcedRemoval(id, true), takeFence(), reply);
     return reply;
   }
 

@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.reservation.state.RequestLimits;
 import io.grpc.BindableService;
 import io.grpc.ServerMethodDefinition;
 import java.io.IOException;
@@ -34,6 +33,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.ownership.OwnershipStateMachine;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.HeapStore;

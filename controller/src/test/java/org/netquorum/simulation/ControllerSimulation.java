@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.reservation.state.RequestLimits;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.simulation.checker.BoundedViews;
 import org.netquorum.simulation.checker.CatchUpFirst;
 import org.netquorum.simulation.checker.Convergence;
@@ -61,7 +61,9 @@ public final class ControllerSimulation {
 
   private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits) {
     random = new SplittableRandom(seed).split();
-    deployment = new SimulatedDeployment(drawSettings(random, selectFlowCacheLag(seed), requestLimits), random);
+    deployment =
+        new SimulatedDeployment(
+            drawSettings(random, selectFlowCacheLag(seed), requestLimits), random);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     if (traceOutput == null) {

@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.reservation.state.RequestLimits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.reservation.state.RequestLimits;
 
 class ControllerSimulationTest {
   private static final int SEED_COUNT = 20;

@@ -1,12 +1,12 @@
 package org.netquorum.simulation;
 
-import org.netquorum.reservation.state.RequestLimits;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
+import org.netquorum.reservation.state.RequestLimits;
 
 /**
  * The shape of a simulated deployment. Controllers 1 to {@code memberCount} found the cluster, and
@@ -31,7 +31,15 @@ public record DeploymentSettings(
   /** Returns a deployment for scenarios: one region, little jitter, and the default limits. */
   public static DeploymentSettings create(int memberCount, Topology topology) {
     return new DeploymentSettings(
-        memberCount, 0, 1, 0, 100, ConsensusOptions.Limits.DEFAULT, topology, FlowCacheLag.DEFAULT, RequestLimits.DEFAULT);
+        memberCount,
+        0,
+        1,
+        0,
+        100,
+        ConsensusOptions.Limits.DEFAULT,
+        topology,
+        FlowCacheLag.DEFAULT,
+        RequestLimits.DEFAULT);
   }
 
   public DeploymentSettings withRegions(int count, int spacingMillis) {

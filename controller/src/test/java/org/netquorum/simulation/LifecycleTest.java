@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -27,6 +26,7 @@ import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.runtime.ControllerThread;
 
 /** Drains and membership changes of three members, with one spare controller and one switch. */
@@ -51,7 +51,8 @@ class LifecycleTest {
                 100,
                 ConsensusOptions.Limits.DEFAULT,
                 topology.build(),
-                FlowCacheLag.DEFAULT, RequestLimits.DEFAULT),
+                FlowCacheLag.DEFAULT,
+                RequestLimits.DEFAULT),
             new SplittableRandom(1));
     deployment.loadInventory();
     onlySwitch = deployment.getDataPlane().getSwitches().getFirst();

@@ -187,6 +187,7 @@ public final class SimulatedOperator {
           RemoveLinkRequest.newBuilder()
               .setSwitch(link.getSource())
               .setPort(link.getSourcePort())
+              .setForce(true)
               .build());
     } else {
       long capacityMbps = random.nextLong(link.getCapacityMbps() / 2, 2 * link.getCapacityMbps());

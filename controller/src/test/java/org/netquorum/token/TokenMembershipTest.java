@@ -1,6 +1,5 @@
 package org.netquorum.token;
 
-import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -21,6 +20,7 @@ import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.server.ControllerAssembly;
@@ -41,7 +41,8 @@ class TokenMembershipTest {
               100,
               ConsensusOptions.Limits.DEFAULT,
               Topology.getDefaultInstance(),
-              FlowCacheLag.DEFAULT, RequestLimits.DEFAULT),
+              FlowCacheLag.DEFAULT,
+              RequestLimits.DEFAULT),
           new SplittableRandom(1));
 
   /** The configuration file of c3 names only the founders. */

@@ -1,10 +1,10 @@
 package org.netquorum.reservation.admission;
 
-import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;

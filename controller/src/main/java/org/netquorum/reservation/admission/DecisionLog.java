@@ -1,7 +1,10 @@
 package org.netquorum.reservation.admission;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.DecisionCause;
@@ -23,8 +26,8 @@ final class DecisionLog {
   /** A block gets its index later. No rule reads the log indexes in admission's state. */
   private static final long UNKNOWN_LOG_INDEX = 0;
 
-  private final BlockLog blockLog;
-  private final Scheduler scheduler;
+  private final @Nullable BlockLog blockLog;
+  private final Executor scheduler;
   private final InstantSource clock;
   private final ReplicaState state;
   private final long term;
@@ -51,6 +54,20 @@ final class DecisionLog {
     // The revisions of release 0.1.0 are log indexes. A cluster that is restored from a backup
     // starts at an index above every revision that the original cluster can have issued.
     nextSequence = Math.max(state.getLastSequence(), leadership.lastIndex()) + 1;
+  }
+
+  private DecisionLog(ReplicaState state) {
+    this.state = state;
+    blockLog = null;
+    scheduler = _ -> {};
+    clock = InstantSource.fixed(Instant.EPOCH);
+    term = 0;
+    nextSequence = state.getLastSequence() + 1;
+  }
+
+  /** Returns a log whose decisions only change {@code state}. */
+  static DecisionLog createDetached(ReplicaState state) {
+    return new DecisionLog(state);
   }
 
   /** Returns the state after all decisions so far, committed or not. */
@@ -101,7 +118,7 @@ final class DecisionLog {
   }
 
   private void appendBlock() {
-    if (hasOpenBlock && !isClosed) {
+    if (hasOpenBlock && !isClosed && blockLog != null) {
       long[] blockKeys =
           keys.size() > BlockLog.MAX_KEY_COUNT
               ? new long[] {ReplicatedLog.ALL_KEYS}

@@ -19,6 +19,7 @@ final class InventoryChunkRules {
   private final InventoryRetryQueue retries;
   private final ConnectionFences<Long> idFences;
   private final RemovalHolds removalHolds;
+  private final DetourRules detourRules;
 
   /** Each inventory write is an object of its own, whose key and fence are its sequence number. */
   private final ConnectionFences<Long> writeFences = new ConnectionFences<>();
@@ -27,7 +28,9 @@ final class InventoryChunkRules {
       DecisionLog log,
       InventoryRetryQueue retries,
       ConnectionFences<Long> idFences,
-      RemovalHolds removalHolds) {
+      RemovalHolds removalHolds,
+      DetourRules detourRules) {
+    this.detourRules = detourRules;
     this.log = log;
     this.retries = retries;
     this.idFences = idFences;
@@ -64,6 +67,16 @@ final class InventoryChunkRules {
       // The origin derives the reason for a refusal from the logged chunk, without the exemptions.
       chunk = chunk.toBuilder().setFenceSequence(state.getLastSequence()).build();
     }
+    List<RestorationSimulator.Move> moves = List.of();
+    if (refusal == null && pending.proposal.hasDetourPlan()) {
+      RestorationSimulator.Result result = detourRules.simulateChange(pending, chunk);
+      if (result == null) {
+        refusal = new InventoryRefusal.Conflict();
+      } else {
+        moves = result.moves();
+        chunk = chunk.toBuilder().setAffectedSlots(result.encodeSlots()).build();
+      }
+    }
     boolean isAccepted = refusal == null && (chunk.getLast() || freeUploadMemory(chunk, budget));
     if (isAccepted && chunk.getLast()) {
       // A change of delay alters the replies for all reservations on the link.
@@ -73,6 +86,7 @@ final class InventoryChunkRules {
     }
     log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
     log.endDecision(DecisionCause.INVENTORY_CHANGE, pending);
+    detourRules.writeMoves(pending, moves);
     if (isAccepted) {
       fencesByIdKey.forEach((idKey, previous) ->
           idFences.recordWrite(idKey, previous, state.getFenceSequence(idKey), order));

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -16,6 +17,9 @@ public interface PathSearch {
 
   /** Returns an empty list if there is no path. */
   List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record);
+
+  /** Returns the search of restoration in the network after a change of {@code base}. */
+  RestorationSimulator.RouteSource createDetourSearch(Inventory base, Inventory changed);
 
   /** Returns whether fresh reports show each of the directed {@code links} as up. */
   boolean areLinksUp(int[] links);

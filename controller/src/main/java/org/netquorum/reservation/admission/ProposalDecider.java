@@ -1,7 +1,7 @@
 package org.netquorum.reservation.admission;
 
-import java.util.function.IntSupplier;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
@@ -28,7 +28,8 @@ final class ProposalDecider {
   private final RestorationRules restorationRules;
   private final InventoryChunkRules chunkRules;
 
-  ProposalDecider(DecisionLog log, Scheduler scheduler, Admission.Routing routing, IntSupplier tokenCount) {
+  ProposalDecider(
+      DecisionLog log, Scheduler scheduler, Admission.Routing routing, IntSupplier tokenCount) {
     this.log = log;
     state = log.getState();
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
@@ -47,7 +48,12 @@ final class ProposalDecider {
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches, routing.pathSearch());
     chunkRules =
-        new InventoryChunkRules(log, new InventoryRetryQueue(scheduler), idFences, removalHolds);
+        new InventoryChunkRules(
+            log,
+            new InventoryRetryQueue(scheduler),
+            idFences,
+            removalHolds,
+            new DetourRules(log, routing.pathSearch()));
   }
 
   void decideProposals(List<PendingProposal> batch) {

@@ -39,7 +39,8 @@ final class RequestMemoryRules {
 
   /** Returns whether the memory has room for all entries that {@code request} can add. */
   boolean canRemember(PendingProposal pending, Request request) {
-    int addedCount = (request.getIsUnguarded() ? 1 : 0) + (request.getCancelRequestId() != 0 ? 1 : 0);
+    int addedCount =
+        (request.getIsUnguarded() ? 1 : 0) + (request.getCancelRequestId() != 0 ? 1 : 0);
     if (addedCount == 0) {
       return true;
     }

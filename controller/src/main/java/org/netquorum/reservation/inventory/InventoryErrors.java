@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.ErrorDetails;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
@@ -14,6 +15,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 /** Describes a refused inventory change, with the reservations that caused the refusal. */
 final class InventoryErrors {
   private static final int MAX_NAMED_RESERVATIONS = 20;
+  private static final int MAX_DETAILED_RESERVATIONS = 1000;
 
   private InventoryErrors() {}
 
@@ -54,6 +56,23 @@ final class InventoryErrors {
       case InventoryRefusal.Conflict _, InventoryRefusal.Superseded _ ->
           throw new IllegalArgumentException("refusal " + refusal + " is retried, not reported");
     };
+  }
+
+  /** Returns the refusal of a change after which {@code records} would have no path. */
+  static ApiException createDownError(Reason reason, List<ReservationRecord> records) {
+    ErrorDetails.Builder details = ErrorDetails.newBuilder().setDownCount(records.size());
+    records.stream()
+        .limit(MAX_DETAILED_RESERVATIONS)
+        .forEach(record -> details.addDownIds(record.id()));
+    return new ApiException(
+            reason,
+            "force is false, but the change would take these reservations DOWN, since %s: %s"
+                .formatted(
+                    reason == Reason.NO_CAPACITY
+                        ? "the detours lack the bandwidth"
+                        : "no other path meets their max_delay_us",
+                    formatIds(records)))
+        .withDetails(details.build());
   }
 
   private static String formatIds(List<ReservationRecord> records) {

@@ -14,10 +14,13 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.DecisionListener;
@@ -26,8 +29,10 @@ import org.netquorum.reservation.state.InventoryFences;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
+import org.netquorum.reservation.wire.DetourPlan;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
@@ -36,7 +41,7 @@ import org.netquorum.runtime.WriteFence;
 /**
  * Applies one topology or removal at a time to the inventory. The change is computed off the log
  * thread and proposed in chunks, so that a large topology delays neither heartbeats nor other
- * writes.
+ * writes. If it breaks paths, it is proposed with their detours.
  */
 public final class InventoryLoader implements DecisionListener {
   private static final int MAX_ATTEMPTS = 4;
@@ -62,6 +67,7 @@ public final class InventoryLoader implements DecisionListener {
     final ChunkSizer sizer = new ChunkSizer();
     ByteString data = ByteString.EMPTY;
     boolean isDryRun;
+    boolean isForced;
     boolean isFenceOnly;
     long deadlineNanos;
     long requestKey;
@@ -71,6 +77,7 @@ public final class InventoryLoader implements DecisionListener {
     @Nullable ApiException absence;
 
     Inventory base = Inventory.EMPTY;
+    @Nullable DetourPlan detourPlan;
     @Nullable InventoryChunk awaitedChunk;
     int proposedBytes;
     long chunkStartNanos;
@@ -107,6 +114,7 @@ public final class InventoryLoader implements DecisionListener {
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final StateLimit stateLimit;
+  private final PathPlanner planner;
   private final Scheduler scheduler;
   private final Executor backgroundPool;
   private final RandomGenerator random;
@@ -116,12 +124,14 @@ public final class InventoryLoader implements DecisionListener {
       ReservationLog log,
       ReservationStateMachine state,
       StateLimit stateLimit,
+      PathPlanner planner,
       Scheduler scheduler,
       Executor backgroundPool,
       RandomGenerator random) {
     this.log = log;
     this.state = state;
     this.stateLimit = stateLimit;
+    this.planner = planner;
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
     this.random = random;
@@ -147,12 +157,13 @@ public final class InventoryLoader implements DecisionListener {
             _ -> WrittenElements.collectTopology(topology),
             base -> TopologyMerger.computeChange(base, topology, memberRegions),
             reply);
-    load.isDryRun = topology.getDryRun();
-    startLoad(load);
+    startLoad(load, topology.getDryRun(), topology.getForce());
   }
 
   public void removeLink(
-      String switchId, int port, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
+      RemoveLinkRequest request, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
+    String switchId = request.getSwitch();
+    int port = request.getPort();
     startLoad(
         new Load(
             fence,
@@ -163,15 +174,15 @@ public final class InventoryLoader implements DecisionListener {
                     .setBaseRevision(base.getRevision())
                     .addRemovedLinks(Arguments.resolveLink(base, switchId, port) / 2)
                     .build(),
-            reply));
+            reply),
+        request.getDryRun(),
+        request.getForce());
   }
 
   /** Removes the switch and its links. */
   public void removeSwitch(
-      String id,
-      boolean releasesReservations,
-      WriteFence fence,
-      CompletableFuture<InventoryUpdate> reply) {
+      RemoveSwitchRequest request, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
+    String id = request.getId();
     startLoad(
         new Load(
             fence,
@@ -183,15 +194,19 @@ public final class InventoryLoader implements DecisionListener {
                   InventoryChange.newBuilder()
                       .setBaseRevision(base.getRevision())
                       .addRemovedSwitches(switchIndex)
-                      .setReleasesReservations(releasesReservations);
+                      .setReleasesReservations(request.getReleaseReservations());
               Arrays.stream(base.getOutgoingLinks(switchIndex))
                   .forEach(link -> change.addRemovedLinks(link / 2));
               return change.build();
             },
-            reply));
+            reply),
+        request.getDryRun(),
+        request.getForce());
   }
 
-  private void startLoad(Load load) {
+  private void startLoad(Load load, boolean isDryRun, boolean isForced) {
+    load.isDryRun = isDryRun;
+    load.isForced = isForced;
     if (current != null && !current.reply.isDone()) {
       load.reply.completeExceptionally(
           new ApiException(
@@ -224,6 +239,7 @@ public final class InventoryLoader implements DecisionListener {
 
   private void startAttempt(Load load) {
     load.awaitedChunk = null;
+    load.detourPlan = null;
     if (!tryCountAttempt(load)) {
       return;
     }
@@ -241,7 +257,9 @@ public final class InventoryLoader implements DecisionListener {
             (change, failure) -> {
               if (failure != null) {
                 Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-                if (cause instanceof ApiException error && error.getReason() == Reason.NOT_FOUND) {
+                if (cause instanceof ApiException error
+                    && error.getReason() == Reason.NOT_FOUND
+                    && !load.isDryRun) {
                   load.absence = error;
                   proposeFences(load, base.resultNow());
                   return;
@@ -254,25 +272,59 @@ public final class InventoryLoader implements DecisionListener {
                 return;
               }
               load.base = base.resultNow();
-              ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
-              if (excess != null) {
-                replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
+              checkChange(load, change);
+            },
+            scheduler);
+  }
+
+  private void checkChange(Load load, InventoryChange change) {
+    ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
+    if (excess != null) {
+      replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
+      return;
+    }
+    if (InventoryChanges.isEmpty(change)) {
+      if (load.isDryRun) {
+        complete(load, load.base, ChangeImpact.NONE);
+      } else {
+        proposeFences(load, load.base);
+      }
+      return;
+    }
+    InventoryRefusal refusal = load.isDryRun ? state.findRefusal(change) : null;
+    if (refusal != null) {
+      handleRefusal(load, refusal, log.getAppliedIndex());
+    } else if (DetourPlanner.canBreakPaths(load.base, change)) {
+      planDetours(load, change);
+    } else if (load.isDryRun) {
+      complete(load, InventoryChanges.previewChange(load.base, change), ChangeImpact.NONE);
+    } else {
+      proposeChange(load, change);
+    }
+  }
+
+  private void planDetours(Load load, InventoryChange change) {
+    boolean isRemoval = change.getRemovedLinksCount() > 0;
+    long index = log.getAppliedIndex();
+    var detours =
+        new DetourPlanner(planner, state.copyState(), stateLimit.getBudget(), load.reply::isDone);
+    CompletableFuture.runAsync(() -> detours.planDetours(change), backgroundPool)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                load.fail(failure);
                 return;
               }
-              if (InventoryChanges.isEmpty(change)) {
-                if (load.isDryRun) {
-                  complete(load, load.base);
-                } else {
-                  proposeFences(load, load.base);
-                }
+              // The dry run of a removal lists what that of a load would refuse.
+              ApiException refusal =
+                  load.isForced ? null : detours.findRefusal(load.isDryRun && isRemoval);
+              if (refusal != null) {
+                replyWhenVisible(load, index, () -> load.fail(refusal));
               } else if (load.isDryRun) {
-                InventoryRefusal refusal = state.findRefusal(change);
-                if (refusal == null) {
-                  complete(load, InventoryChanges.previewChange(load.base, change));
-                } else {
-                  handleRefusal(load, refusal, log.getAppliedIndex());
-                }
-              } else {
+                Inventory preview = InventoryChanges.previewChange(load.base, change);
+                replyWhenVisible(load, index, () -> complete(load, preview, detours.getImpact()));
+              } else if (!load.reply.isDone()) {
+                load.detourPlan = detours.encodePlan(load.isForced);
                 proposeChange(load, change);
               }
             },
@@ -325,12 +377,14 @@ public final class InventoryLoader implements DecisionListener {
 
     void sendChunk() {
       load.unresolvedCount += chunk.getLast() ? 1 : 0;
-      log.propose(
-          WorkClass.REQUEST,
+      Proposal.Builder proposal =
           WireValues.createProposal(load.fence)
               .setInventoryChunk(chunk)
-              .setInventoryRequestKey(load.requestKey),
-          this);
+              .setInventoryRequestKey(load.requestKey);
+      if (chunk.getLast() && load.detourPlan != null) {
+        proposal.setDetourPlan(load.detourPlan);
+      }
+      log.propose(WorkClass.REQUEST, proposal, this);
     }
 
     @Override
@@ -361,10 +415,11 @@ public final class InventoryLoader implements DecisionListener {
   @Override
   public void onChunkDecided(InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
     Load load = current;
-    // The leader may have raised the fence.
+    // The leader may have raised the fence, and added the affected slots.
     if (load == null
         || !Objects.equals(
-            chunk.toBuilder().setFenceSequence(load.fence.sequence()).build(), load.awaitedChunk)) {
+            chunk.toBuilder().setFenceSequence(load.fence.sequence()).clearAffectedSlots().build(),
+            load.awaitedChunk)) {
       return;
     }
     load.awaitedChunk = null;
@@ -378,13 +433,16 @@ public final class InventoryLoader implements DecisionListener {
           state.getLastIndex(),
           () -> {
             if (absence == null) {
-              complete(load, load.base);
+              complete(load, load.base, ChangeImpact.NONE);
             } else {
               load.fail(absence);
             }
           });
     } else if (chunk.getLast()) {
-      complete(load, state.getInventory());
+      complete(
+          load,
+          state.getInventory(),
+          ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()));
     } else {
       long nowNanos = scheduler.getNanos();
       load.sizer.recordCommit(
@@ -428,11 +486,11 @@ public final class InventoryLoader implements DecisionListener {
         });
   }
 
-  private void complete(Load load, Inventory inventory) {
+  private void complete(Load load, Inventory inventory, ChangeImpact impact) {
     replyWhenVisible(
         load,
         inventory.getLogIndex(),
-        () -> load.reply.complete(new InventoryUpdate(load.base, inventory)));
+        () -> load.reply.complete(new InventoryUpdate(load.base, inventory, impact)));
   }
 
   private void replyWhenVisible(Load load, long index, Runnable action) {

@@ -9,7 +9,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.inventory.SwitchAttributes;
 
 /** The inventory before and after a load or a removal. */
-public record InventoryUpdate(Inventory base, Inventory inventory) {
+public record InventoryUpdate(Inventory base, Inventory inventory, ChangeImpact impact) {
   private static final int MAX_LISTED_VALUES = 1_000;
 
   public LoadTopologyResponse encodeResponse() {
@@ -44,6 +44,7 @@ public record InventoryUpdate(Inventory base, Inventory inventory) {
             String.join(",", inventory.getLinkAttributes(link).riskGroups()));
       }
     }
+    impact.writeResponse(response);
     return response.build();
   }
 

@@ -103,7 +103,8 @@ final class RefusalExplainer {
       }
       ApiException error = explained;
       if (error == null) {
-        error = isDryRun ? WriteErrors.createSearchTimeoutError() : analysis.createPlainError(reason);
+        error =
+            isDryRun ? WriteErrors.createSearchTimeoutError() : analysis.createPlainError(reason);
       }
       result.complete(error);
     }

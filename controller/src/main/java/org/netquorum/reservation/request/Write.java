@@ -475,7 +475,8 @@ final class Write implements ProposalTracker.Proposer {
 
   /** Answers {@code error} if the write certainly has no effect, else {@code OUTCOME_UNKNOWN}. */
   private void failWrite(ApiException error) {
-    boolean mayHaveEffect = !request.isDryRun() && (attempts.mayHaveEffect() || phase == Phase.DECIDED);
+    boolean mayHaveEffect =
+        !request.isDryRun() && (attempts.mayHaveEffect() || phase == Phase.DECIDED);
     phase = Phase.FAILED;
     reply.sendFailure(
         mayHaveEffect ? WriteErrors.createUnknownOutcomeError(request, error) : error);

@@ -72,7 +72,8 @@ final class WriteAttempts {
             .setWaitsForInstall(request.waitsForInstall())
             .setCallId(start.callId())
             .setHasCallerFence(start.fence().isFromCaller())
-            .setIsUnguarded(start.hasRequestId() && !start.fence().isFromCaller() && !request.isDryRun())
+            .setIsUnguarded(
+                start.hasRequestId() && !start.fence().isFromCaller() && !request.isDryRun())
             .setDryRun(request.isDryRun());
     if (start.fence().isFromCaller() && !start.hasRequestId()) {
       attempt.setBodyKey(request.hashBody(0));

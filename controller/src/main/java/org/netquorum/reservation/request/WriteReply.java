@@ -1,7 +1,5 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.routing.PathResult;
-import org.netquorum.reservation.PathPlanner.Plan;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.PathPlanner.Plan;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.routing.PathResult;
 
 /**
  * The reply to one write. It states only what the log holds, is sent once that is visible, and ends
@@ -96,7 +96,7 @@ final class WriteReply {
                 request.bandwidthMbps(),
                 ((PathResult.Found) Objects.requireNonNull(plan).result()).links(),
                 state.getInventory())
-            : new ReservationView(record, state.getInventory(), record.isSettled());
+            : new ReservationView(record, state.getInventory(), record.isConfirmed());
     sendView(view, state.getLastIndex());
   }
 

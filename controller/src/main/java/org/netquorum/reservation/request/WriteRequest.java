@@ -50,12 +50,34 @@ public record WriteRequest(
       long cancelRequestId,
       boolean waitsForInstall,
       BooleanSupplier isCancelled) {
-    this(kind, id, requestId, retryAgeMillis, bandwidthMbps, endpoints, expectedRevision, cancelRequestId, waitsForInstall, /* isDryRun= */ false, isCancelled);
+    this(
+        kind,
+        id,
+        requestId,
+        retryAgeMillis,
+        bandwidthMbps,
+        endpoints,
+        expectedRevision,
+        cancelRequestId,
+        waitsForInstall,
+        /* isDryRun= */ false,
+        isCancelled);
   }
 
   /** Returns the dry run of this reserve. Its attempts have no effect, so it has no retry age. */
   public WriteRequest toDryRun() {
-    return new WriteRequest(kind, id, requestId, /* retryAgeMillis= */ 0, bandwidthMbps, endpoints, expectedRevision, cancelRequestId, /* waitsForInstall= */ false, /* isDryRun= */ true, isCancelled);
+    return new WriteRequest(
+        kind,
+        id,
+        requestId,
+        /* retryAgeMillis= */ 0,
+        bandwidthMbps,
+        endpoints,
+        expectedRevision,
+        cancelRequestId,
+        /* waitsForInstall= */ false,
+        /* isDryRun= */ true,
+        isCancelled);
   }
 
   /**

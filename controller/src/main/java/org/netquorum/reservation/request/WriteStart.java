@@ -13,4 +13,9 @@ import org.netquorum.runtime.WriteFence;
  * @param callId equal only in the attempts of one call, whose caller waits throughout
  */
 public record WriteStart(
-    WriteFence fence, long sequenceBeforeRequest, long firstSentNanos, long nanos, boolean hasRequestId, long callId) {}
+    WriteFence fence,
+    long sequenceBeforeRequest,
+    long firstSentNanos,
+    long nanos,
+    boolean hasRequestId,
+    long callId) {}

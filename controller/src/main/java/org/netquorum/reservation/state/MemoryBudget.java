@@ -8,9 +8,10 @@ import org.netquorum.reservation.wire.InventoryChange;
  * Tells which decisions fit a heap of {@code heapBytes} (journal/state-limit.md). Admission asks
  * before each decision that adds bytes. Applying a decision never asks, so every log replays.
  *
- * <p>The shares are sixteenths of the heap above {@code FIXED_BYTES} and the request memory. Reservations and inventory
- * may fill 12, and longer paths 14. Paths that replace one at least as long, and incomplete
- * uploads, have one each, so that a full state can still be restored and changed.
+ * <p>The shares are sixteenths of the heap above {@code FIXED_BYTES} and the request memory.
+ * Reservations and inventory may fill 12, and longer paths 14. Paths that replace one at least as
+ * long, and incomplete uploads, have one each, so that a full state can still be restored and
+ * changed.
  */
 public record MemoryBudget(long heapBytes) {
   /**

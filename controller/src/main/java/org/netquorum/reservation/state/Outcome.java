@@ -31,6 +31,10 @@ public enum Outcome {
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {
-    return this != CONFLICT && this != SUPERSEDED && this != EXPIRED && this != RELEASE_UNCONFIRMED && this != REQUEST_MEMORY_FULL;
+    return this != CONFLICT
+        && this != SUPERSEDED
+        && this != EXPIRED
+        && this != RELEASE_UNCONFIRMED
+        && this != REQUEST_MEMORY_FULL;
   }
 }

@@ -78,6 +78,7 @@ final class RequestGeneration {
 
   /** Snapshots store the entries in this order, so it must never change. */
   private static int computeBucket(long key, int[] bucketStarts) {
-    return (int) Math.unsignedMultiplyHigh(ReservationKeys.hashValues(key), bucketStarts.length - 1L);
+    return (int)
+        Math.unsignedMultiplyHigh(ReservationKeys.hashValues(key), bucketStarts.length - 1L);
   }
 }

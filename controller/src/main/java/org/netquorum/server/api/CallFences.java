@@ -172,7 +172,11 @@ public final class CallFences {
             : source.awaitCompletedWrites();
     read.whenComplete((_, failure) -> {
       if (failure == null) {
-        observer.onNext(GetFenceResponse.newBuilder().setFence(issueFence()).setApiVersion(API_VERSION).build());
+        observer.onNext(
+            GetFenceResponse.newBuilder()
+                .setFence(issueFence())
+                .setApiVersion(API_VERSION)
+                .build());
         observer.onCompleted();
       } else {
         observer.onError(ApiException.fromThrowable(failure).toStatusException());

@@ -1,7 +1,5 @@
 package org.netquorum.server.api;
 
-import java.util.HashSet;
-import org.netquorum.api.ErrorDetails;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
@@ -9,9 +7,11 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.ErrorDetails;
 import org.netquorum.view.read.ViewReply;
 
 /**

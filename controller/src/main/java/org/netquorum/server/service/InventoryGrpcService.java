@@ -65,11 +65,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Arguments.checkName("switch", request.getSwitch());
     Arguments.checkRange("port", Integer.toUnsignedLong(request.getPort()), 1, Arguments.MAX_PORT);
     changeInventory(
-        observer,
-        (fence, reply) ->
-            manager
-                .getInventoryLoader()
-                .removeLink(request.getSwitch(), request.getPort(), fence, reply));
+        observer, (fence, reply) -> manager.getInventoryLoader().removeLink(request, fence, reply));
   }
 
   @Override
@@ -78,10 +74,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     Arguments.checkName("id", request.getId());
     changeInventory(
         observer,
-        (fence, reply) ->
-            manager
-                .getInventoryLoader()
-                .removeSwitch(request.getId(), request.getReleaseReservations(), fence, reply));
+        (fence, reply) -> manager.getInventoryLoader().removeSwitch(request, fence, reply));
   }
 
   private void changeInventory(

@@ -18,7 +18,8 @@ class RequestMemoryTest {
   @Test
   void promisedRateFitsTheSharedPartOfA2GibHeapAndNothingExpiresEarly()
       throws InvalidProtocolBufferException {
-    int sharedCount = new MemoryBudget(2L << 30).getRequestMemoryCapacity(RequestLimits.DEFAULT) / 3 * 2;
+    int sharedCount =
+        new MemoryBudget(2L << 30).getRequestMemoryCapacity(RequestLimits.DEFAULT) / 3 * 2;
     for (int second = 1; second <= RETENTION_SECONDS + 100; second++) {
       for (int count = 0; count < WRITES_PER_SECOND; count++) {
         sequence++;
@@ -35,11 +36,13 @@ class RequestMemoryTest {
 
     StoredRequestMemory stored = new RequestMemory(memory).capture();
     int entryCount = memory.getEntryCount();
-    assertTrue(stored.getSerializedSize() < 16.1 * entryCount, stored.getSerializedSize() + " bytes");
+    assertTrue(
+        stored.getSerializedSize() < 16.1 * entryCount, stored.getSerializedSize() + " bytes");
     memory = new RequestMemory(RequestLimits.DEFAULT);
     memory.load(StoredRequestMemory.parseFrom(stored.toByteArray()));
     assertEquals(stored, memory.capture());
-    assertEquals(entryCount, memory.getEntryCount(0) + memory.getEntryCount(1) + memory.getEntryCount(2));
+    assertEquals(
+        entryCount, memory.getEntryCount(0) + memory.getEntryCount(1) + memory.getEntryCount(2));
     assertEquals(sequence - entryCount + 1, memory.getMinSequence());
     for (long number = memory.getMinSequence(); number <= sequence; number++) {
       assertEquals(number, memory.findSequence(computeKey(number)));

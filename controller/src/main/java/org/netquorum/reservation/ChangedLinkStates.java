@@ -1,0 +1,28 @@
+package org.netquorum.reservation;
+
+import java.util.function.IntPredicate;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+
+/** The view as it would be if the links that {@code isExcluded} selects were down. */
+record ChangedLinkStates(LinkStateTable view, IntPredicate isExcluded) implements LinkStateTable {
+  @Override
+  public LinkState getState(int directedLink) {
+    return isExcluded.test(directedLink) ? LinkState.DOWN : view.getState(directedLink);
+  }
+
+  @Override
+  public LinkState getReportedState(int directedLink) {
+    return isExcluded.test(directedLink) ? LinkState.DOWN : view.getReportedState(directedLink);
+  }
+
+  @Override
+  public long getChangeCount() {
+    return view.getChangeCount();
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return view.isCurrent();
+  }
+}

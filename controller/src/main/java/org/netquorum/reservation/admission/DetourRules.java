@@ -1,0 +1,94 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.admission.RestorationSimulator.Move;
+import org.netquorum.reservation.admission.RestorationSimulator.Result;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.wire.DetourPlan;
+import org.netquorum.reservation.wire.InventoryChunk;
+
+/**
+ * Books the detours of an inventory change with it. Invariant: unless the change is forced, each
+ * reservation whose path it breaks has a new one before any other proposal is decided
+ * (journal/refused-removals.md).
+ */
+final class DetourRules {
+  /** Bounds the time of the searches for the reservations that changed after the origin's plan. */
+  private static final int MAX_SEARCH_COUNT = 256;
+
+  private final DecisionLog log;
+  private final PathRules pathRules;
+  private final PathSearch pathSearch;
+
+  DetourRules(DecisionLog log, PathSearch pathSearch) {
+    this.log = log;
+    this.pathSearch = pathSearch;
+    pathRules = new PathRules(log);
+  }
+
+  /**
+   * Returns the effect of the change that {@code lastChunk} completes, or null if the origin must
+   * plan again. Changes nothing.
+   */
+  @Nullable Result simulateChange(PendingProposal pending, InventoryChunk lastChunk) {
+    DetourPlan plan = pending.proposal.getDetourPlan();
+    var detoursBySlot = new Int2ObjectOpenHashMap<DetourPlan.Detour>(plan.getDetoursCount());
+    plan.getDetoursList().forEach(detour -> detoursBySlot.put(detour.getSlot(), detour));
+
+    Inventory base = log.getState().getInventory();
+    var simulator = new RestorationSimulator(log.getState().copy(), pending.getMemoryBudget());
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    List<ReservationRecord> unplanned = new ArrayList<>();
+    for (ReservationRecord record : simulator.applyChange(lastChunk)) {
+      DetourPlan.Detour detour = detoursBySlot.get(record.slot());
+      if (detour == null || detour.getCreatedRevision() != record.createdRevision()) {
+        unplanned.add(record);
+      } else if (!detour.hasRoute()) {
+        result.downRecords().add(record);
+      } else if (simulator.tryMove(record, detour.getRoute())) {
+        result.moves().add(new Move(record, detour.getRoute()));
+      } else {
+        unplanned.add(record);
+      }
+    }
+    if (unplanned.size() > MAX_SEARCH_COUNT && !plan.getForce()) {
+      return null;
+    }
+    int searchCount = Math.min(unplanned.size(), MAX_SEARCH_COUNT);
+    Result searched =
+        simulator.restoreRecords(
+            unplanned.subList(0, searchCount),
+            pathSearch.createDetourSearch(base, simulator.getInventory()));
+    result.moves().addAll(searched.moves());
+    result.downRecords().addAll(searched.downRecords());
+    result.downRecords().addAll(unplanned.subList(searchCount, unplanned.size()));
+    return result.downRecords().isEmpty() || plan.getForce() ? result : null;
+  }
+
+  /** Call it right after the decision of the change that was simulated. */
+  void writeMoves(PendingProposal pending, List<Move> moves) {
+    for (Move move : moves) {
+      ReservationRecord record = move.record();
+      Outcome outcome =
+          pathRules.moveRecord(
+              pending.getMemoryBudget(),
+              record,
+              record.bandwidthMbps(),
+              List.of(move.route()),
+              /* isAwaited= */ false);
+      if (outcome != Outcome.APPLIED) {
+        throw new IllegalStateException(
+            "the simulated move of slot " + record.slot() + " has the outcome " + outcome);
+      }
+      log.addKey(ReservationKeys.hashId(record.id()));
+      log.endDecision(DecisionCause.INVENTORY_CHANGE, pending);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package org.netquorum.reservation.admission;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.AffectedSlots;
+import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Route;
+
+/**
+ * Restores reservations in a copy of the state, by the rules of admission. Each move is booked
+ * there beside the old path, so later reservations compete with it for the detour. Nothing reaches
+ * the log. An instance belongs to one thread, which may be any.
+ */
+public final class RestorationSimulator {
+  /** Finds the candidate paths of a record. Returns an empty list if there is none. */
+  public interface RouteSource {
+    List<Route> findRoutes(LinkBookings bookings, ReservationRecord record);
+  }
+
+  /** {@code record} is that before the move. */
+  public record Move(ReservationRecord record, Route route) {}
+
+  public record Result(List<Move> moves, List<ReservationRecord> downRecords) {
+    public static final Result EMPTY = new Result(List.of(), List.of());
+
+    public AffectedSlots encodeSlots() {
+      AffectedSlots.Builder slots =
+          AffectedSlots.newBuilder().setMovedCount(moves.size()).setDownCount(downRecords.size());
+      moves.stream()
+          .limit(MAX_LISTED_COUNT)
+          .forEach(move -> slots.addMovedSlots(move.record().slot()));
+      downRecords.stream()
+          .limit(MAX_LISTED_COUNT)
+          .forEach(record -> slots.addDownSlots(record.slot()));
+      return slots.build();
+    }
+  }
+
+  /** Two lists of the longest ids stay within the default receive limit of gRPC clients. */
+  public static final int MAX_LISTED_COUNT = 10_000;
+
+  private final ReplicaState state;
+  private final MemoryBudget budget;
+  private final DecisionLog log;
+  private final PathRules pathRules;
+
+  /** Changes {@code copy}, which must come from {@link ReplicaState#copy}. */
+  public RestorationSimulator(ReplicaState copy, MemoryBudget budget) {
+    state = copy;
+    this.budget = budget;
+    log = DecisionLog.createDetached(copy);
+    pathRules = new PathRules(log);
+  }
+
+  public Inventory getInventory() {
+    return state.getInventory();
+  }
+
+  /**
+   * Applies the inventory change that {@code lastChunk} completes, which the state must not refuse.
+   * Returns the reservations whose paths it breaks.
+   */
+  public List<ReservationRecord> applyChange(InventoryChunk lastChunk) {
+    Inventory base = state.getInventory();
+    log.getWriter().addInventoryChunk(/* originId= */ 0, lastChunk, /* accepted= */ true);
+    log.endDecision();
+    Inventory changed = state.getInventory();
+    return findRecordsOnLinks(link ->
+            link < base.getDirectedLinkCount()
+                && (changed.isLinkRemoved(link)
+                    ? !base.isLinkRemoved(link)
+                    : changed.getDelayMicros(link) > base.getDelayMicros(link)))
+        .stream()
+        .filter(record -> !pathRules.isValidPath(record.paths().getLast().links(), record.demand()))
+        .toList();
+  }
+
+  /** Returns the reservations whose current path has such a directed link, in slot order. */
+  public List<ReservationRecord> findRecordsOnLinks(IntPredicate isSelected) {
+    BitSet slots = new BitSet();
+    for (int link = 0; link < state.getInventory().getDirectedLinkCount(); link++) {
+      if (isSelected.test(link)) {
+        state.getIndex().forEachOnLink(link, slots::set);
+      }
+    }
+    return slots.stream()
+        .mapToObj(slot -> Objects.requireNonNull(state.getRecord(slot)))
+        .filter(record -> {
+          PathVersion path = record.getCurrentPath();
+          return path != null && Arrays.stream(path.links()).anyMatch(isSelected);
+        })
+        .toList();
+  }
+
+  /** Moves each of {@code records} in turn to the first of its candidates that fits. */
+  public Result restoreRecords(List<ReservationRecord> records, RouteSource routes) {
+    Result result = new Result(new ArrayList<>(), new ArrayList<>());
+    for (ReservationRecord record : records) {
+      Route route =
+          routes.findRoutes(state.getBookings(), record).stream()
+              .filter(candidate -> tryMove(record, candidate))
+              .findFirst()
+              .orElse(null);
+      if (route == null) {
+        result.downRecords().add(record);
+      } else {
+        result.moves().add(new Move(record, route));
+      }
+    }
+    return result;
+  }
+
+  /** Moves {@code record} to {@code route} if that is valid and fits. */
+  boolean tryMove(ReservationRecord record, Route route) {
+    Outcome outcome =
+        pathRules.moveRecord(
+            budget, record, record.bandwidthMbps(), List.of(route), /* isAwaited= */ false);
+    if (outcome == Outcome.APPLIED) {
+      log.endDecision();
+    }
+    return outcome == Outcome.APPLIED;
+  }
+}

@@ -1,0 +1,35 @@
+package org.netquorum.reservation.inventory;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import org.netquorum.api.LoadTopologyResponse;
+import org.netquorum.reservation.admission.RestorationSimulator;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.AffectedSlots;
+
+/**
+ * The reservations that an inventory change moves or takes {@code DOWN}. Each list has at most
+ * {@link RestorationSimulator#MAX_LISTED_COUNT} ids.
+ */
+public record ChangeImpact(
+    List<String> movedIds, int movedCount, List<String> downIds, int downCount) {
+  static final ChangeImpact NONE = new ChangeImpact(List.of(), 0, List.of(), 0);
+
+  static ChangeImpact resolveSlots(AffectedSlots slots, ReplicaState state) {
+    IntFunction<String> findId = slot -> Objects.requireNonNull(state.viewRecord(slot)).decodeId();
+    return new ChangeImpact(
+        slots.getMovedSlotsList().stream().map(findId::apply).toList(),
+        slots.getMovedCount(),
+        slots.getDownSlotsList().stream().map(findId::apply).toList(),
+        slots.getDownCount());
+  }
+
+  void writeResponse(LoadTopologyResponse.Builder response) {
+    response
+        .addAllMovedIds(movedIds)
+        .setMovedCount(movedCount)
+        .addAllDownIds(downIds)
+        .setDownCount(downCount);
+  }
+}

@@ -1,0 +1,131 @@
+package org.netquorum.reservation.inventory;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.admission.RestorationSimulator;
+import org.netquorum.reservation.admission.RestorationSimulator.Result;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.DetourPlan;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.Route;
+
+/**
+ * Finds the detours of the reservations whose paths one inventory change breaks, with the search of
+ * restoration. It runs off the state thread, on a copy of the state.
+ */
+final class DetourPlanner {
+  private final PathPlanner planner;
+  private final ReplicaState copy;
+  private final MemoryBudget budget;
+  private final BooleanSupplier isCancelled;
+
+  private Result result = Result.EMPTY;
+  private boolean lacksCapacity;
+
+  /** The first reservation that may have a detour over links of unknown state. */
+  private @Nullable String uncertainId;
+
+  DetourPlanner(
+      PathPlanner planner, ReplicaState copy, MemoryBudget budget, BooleanSupplier isCancelled) {
+    this.planner = planner;
+    this.copy = copy;
+    this.budget = budget;
+    this.isCancelled = isCancelled;
+  }
+
+  /** Returns whether {@code change} removes a link of {@code base}, or raises the delay of one. */
+  static boolean canBreakPaths(Inventory base, InventoryChange change) {
+    return change.getRemovedLinksCount() > 0
+        || IntStream.range(0, change.getLinkIndexesCount())
+            .anyMatch(position -> {
+              int link = 2 * change.getLinkIndexes(position);
+              return link < base.getDirectedLinkCount()
+                  && change.getDelaysMicros(position) > base.getDelayMicros(link);
+            });
+  }
+
+  /** Call it once. It plans nothing for a change that the state refuses for another reason. */
+  void planDetours(InventoryChange change) {
+    InventoryChunk chunk =
+        InventoryChunk.newBuilder()
+            .setUploadId(Long.MIN_VALUE)
+            .setLast(true)
+            .setFenceSequence(Long.MAX_VALUE)
+            .setData(change.toByteString())
+            .build();
+    if (copy.findRefusal(chunk) != null) {
+      return;
+    }
+    Inventory base = copy.getInventory();
+    var simulator = new RestorationSimulator(copy, budget);
+    List<ReservationRecord> broken = simulator.applyChange(chunk);
+    PathPlanner changed = planner.assumeChange(base, simulator.getInventory());
+    result =
+        simulator.restoreRecords(
+            broken, (bookings, record) -> findRoutes(changed, bookings, record));
+  }
+
+  ChangeImpact getImpact() {
+    return ChangeImpact.resolveSlots(result.encodeSlots(), copy);
+  }
+
+  /**
+   * Returns the refusal of a change that is not forced, or null. With {@code allowsDown}, only a
+   * result that a fresh view might change is refused.
+   */
+  @Nullable ApiException findRefusal(boolean allowsDown) {
+    if (uncertainId != null) {
+      return new ApiException(
+          Reason.STALE_VIEW,
+          ("a detour for reservation \"%s\" would need links that are unreachable or whose state"
+                  + " is older than 500 ms; retry, or set force")
+              .formatted(uncertainId));
+    }
+    return allowsDown || result.downRecords().isEmpty()
+        ? null
+        : InventoryErrors.createDownError(
+            lacksCapacity ? Reason.NO_CAPACITY : Reason.NO_PATH, result.downRecords());
+  }
+
+  DetourPlan encodePlan(boolean isForced) {
+    DetourPlan.Builder plan = DetourPlan.newBuilder().setForce(isForced);
+    result
+        .moves()
+        .forEach(move -> plan.addDetours(startDetour(move.record()).setRoute(move.route())));
+    result.downRecords().forEach(record -> plan.addDetours(startDetour(record)));
+    return plan.build();
+  }
+
+  private static DetourPlan.Detour.Builder startDetour(ReservationRecord record) {
+    return DetourPlan.Detour.newBuilder()
+        .setSlot(record.slot())
+        .setCreatedRevision(record.createdRevision());
+  }
+
+  private List<Route> findRoutes(
+      PathPlanner changed, LinkBookings bookings, ReservationRecord record) {
+    if (isCancelled.getAsBoolean()) {
+      return List.of();
+    }
+    PathPlanner.RestorationSearch search = changed.planRestoration(bookings, record, _ -> 0);
+    if (search.candidates().isEmpty()) {
+      if (uncertainId == null && changed.mayHavePath(bookings, record, search)) {
+        uncertainId = record.id();
+      }
+      lacksCapacity =
+          lacksCapacity
+              || (search.excludedFull() && changed.findBlockingLinks(bookings, record).length > 0);
+    }
+    return search.candidates();
+  }
+}

@@ -1,0 +1,217 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.Topology;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.inventory.ChangeImpact;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+
+/** Inventory changes that would take reservations DOWN (OUTAGE-68). */
+class RefusedRemovalTest {
+  // Link 0 is the direct path from a to b; links 1 and 2 are a smaller detour.
+  private final ScriptedCluster cluster =
+      new ScriptedCluster("a b 1000 10", "a c 500 20", "c b 500 20", "b d 1000 10");
+
+  private final ScriptedCluster.Replica origin = cluster.replicas.getFirst();
+
+  @Test
+  void reservationsCompeteForTheDetourAndARefusalChangesNothing() {
+    reserve("first", 300);
+    reserve("second", 300);
+    long sequence = cluster.getState().getLastSequence();
+
+    ApiException error = cluster.assertRefused(Reason.NO_CAPACITY, removeDirectLink(false, false));
+    assertEquals(List.of("second"), error.getDetails().getDownIdsList());
+    assertEquals(1, error.getDetails().getDownCount());
+    assertTrue(error.getMessage().endsWith("\"second\""), error.getMessage());
+    assertEquals(sequence, cluster.getState().getLastSequence());
+    assertEquals(List.of(600L, 0L, 0L), listBookings());
+  }
+
+  @Test
+  void dryRunListsWhatAForcedRemovalThenDoes() {
+    reserve("first", 300);
+    reserve("second", 300);
+    reserve("third", 200);
+    long sequence = cluster.getState().getLastSequence();
+    var expected = new ChangeImpact(List.of("first", "third"), 2, List.of("second"), 1);
+    assertEquals(expected, cluster.await(removeDirectLink(false, true)).impact());
+    assertEquals(sequence, cluster.getState().getLastSequence());
+
+    assertEquals(expected, cluster.await(removeDirectLink(true, false)).impact());
+    cluster.advanceMillis(1000);
+    assertEquals(Phase.DOWN, cluster.getState().findRecord("second").phase());
+    assertEquals(List.of(0L, 500L, 500L), listBookings());
+  }
+
+  @Test
+  void dryRunOfAnAbsentLinkWritesNothing() {
+    cluster.await(removeDirectLink(false, false));
+    long sequence = cluster.getState().getLastSequence();
+    cluster.assertRefused(Reason.NOT_FOUND, removeDirectLink(false, true));
+    assertEquals(sequence, cluster.getState().getLastSequence());
+  }
+
+  @Test
+  void detourIsBookedWithTheRemoval() {
+    reserve("r", 400);
+    var removal = startWithheldRemoval(false);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    assertEquals(List.of(400L, 400L, 400L), listBookings());
+    assertEquals(List.of("r"), cluster.await(removal).impact().movedIds());
+    cluster.assertRefused(Reason.NO_CAPACITY, cluster.reserve(2, "late", "a", "c", 200));
+  }
+
+  @Test
+  void reserveThatTakesTheDetourAfterThePlanRefusesTheRemoval() {
+    reserve("r", 400);
+    var removal = startWithheldRemoval(false);
+    cluster.await(cluster.reserve(2, "racing", "a", "c", 200));
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    assertEquals(
+        List.of("r"),
+        cluster.assertRefused(Reason.NO_CAPACITY, removal).getDetails().getDownIdsList());
+    assertEquals(List.of(400L, 200L, 0L), listBookings());
+  }
+
+  @Test
+  void reserveThatTakesTheLinkAfterThePlanIsMovedToo() {
+    var removal = startWithheldRemoval(false);
+    reserve("racing", 400);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    assertEquals(List.of("racing"), cluster.await(removal).impact().movedIds());
+  }
+
+  @Test
+  void reserveThatTakesTheLinkAfterThePlanAndHasNoDetourRefusesTheRemoval() {
+    var removal = startWithheldRemoval(false);
+    reserve("racing", 600);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    cluster.assertRefused(Reason.NO_CAPACITY, removal);
+    assertEquals(4, cluster.getState().getInventory().getPresentLinkCount());
+  }
+
+  @Test
+  void forcedRemovalNamesAReservationThatAppearedAfterThePlan() {
+    var removal = startWithheldRemoval(true);
+    reserve("racing", 600);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    assertEquals(List.of("racing"), cluster.await(removal).impact().downIds());
+  }
+
+  @Test
+  void manyReservesAfterThePlanCauseANewPlan() {
+    var removal = startWithheldRemoval(false);
+    IntStream.range(0, 300)
+        .mapToObj(index -> cluster.reserve(2, "racing" + index, "a", "b", 1))
+        .toList()
+        .forEach(cluster::await);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    assertEquals(300, cluster.await(removal).impact().movedCount());
+  }
+
+  @Test
+  void switchRemovalCountsOnlyTheReservationsThatCrossIt() {
+    cluster.await(cluster.reserve(2, "ends", "a", "b", 10));
+    cluster.await(cluster.reserve(2, "crosses", "a", "d", 10));
+    var request = RemoveSwitchRequest.newBuilder().setId("b").setReleaseReservations(true);
+    ApiException error = cluster.assertRefused(Reason.NO_PATH, removeSwitch(request));
+    assertEquals(List.of("crosses"), error.getDetails().getDownIdsList());
+    assertEquals(Phase.ACTIVE, cluster.getState().findRecord("ends").phase());
+
+    assertEquals(
+        new ChangeImpact(List.of(), 0, List.of("crosses"), 1),
+        cluster.await(removeSwitch(request.setForce(true))).impact());
+  }
+
+  @Test
+  void raisedDelayIsRefusedLikeARemoval() {
+    reserve("small", 100);
+    reserve("large", 600);
+    Topology slow = ScriptedCluster.createTopology("a b 1000 1001");
+    cluster.assertRefused(Reason.NO_CAPACITY, cluster.loadTopology(slow));
+    cluster.assertRefused(
+        Reason.NO_CAPACITY, cluster.loadTopology(slow.toBuilder().setDryRun(true).build()));
+    assertEquals(
+        0,
+        cluster
+            .await(cluster.loadTopology(ScriptedCluster.createTopology("a b 1000 1000")))
+            .impact()
+            .movedCount());
+    assertEquals(
+        new ChangeImpact(List.of("small"), 1, List.of("large"), 1),
+        cluster.await(cluster.loadTopology(slow.toBuilder().setForce(true).build())).impact());
+  }
+
+  @Test
+  void failedDetourDoesNotCountAndOneOfUnknownStateNeedsForce() {
+    reserve("r", 100);
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.assertRefused(Reason.NO_PATH, removeDirectLink(false, false));
+    cluster.setLinkState(1, LinkState.UNREACHABLE);
+    cluster.assertRefused(Reason.STALE_VIEW, removeDirectLink(false, false));
+    assertEquals(List.of("r"), cluster.await(removeDirectLink(true, false)).impact().downIds());
+  }
+
+  @Test
+  void refusalWithManyLongIdsFitsTheTrailers() {
+    IntStream.range(0, 200)
+        .forEach(index -> cluster.await(cluster.reserve(2, "é".repeat(60) + index, "a", "d", 1)));
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    var request = RemoveLinkRequest.newBuilder().setSwitch("b").setPort(4).build();
+    origin.manager.getInventoryLoader().removeLink(request, cluster.takeFence(), reply);
+    ApiException error =
+        ApiException.fromThrowable(
+            cluster.assertRefused(Reason.NO_PATH, reply).toStatusException());
+    assertEquals(200, error.getDetails().getDownCount());
+    assertTrue(error.getDetails().getDownIdsCount() > 0);
+    assertTrue(error.getDetails().getSerializedSize() < 5400);
+  }
+
+  private void reserve(String id, long bandwidthMbps) {
+    cluster.await(cluster.reserve(2, id, "a", "b", bandwidthMbps));
+  }
+
+  /** Returns a removal that is planned, and whose first proposal has not reached the leader. */
+  private CompletableFuture<InventoryUpdate> startWithheldRemoval(boolean isForced) {
+    origin.withholdsProposals = true;
+    var removal = removeDirectLink(isForced, false);
+    cluster.advanceMillis(10);
+    origin.withholdsProposals = false;
+    assertEquals(1, cluster.withheldProposals.size());
+    return removal;
+  }
+
+  private CompletableFuture<InventoryUpdate> removeDirectLink(boolean isForced, boolean isDryRun) {
+    var request =
+        RemoveLinkRequest.newBuilder()
+            .setSwitch("a")
+            .setPort(1)
+            .setForce(isForced)
+            .setDryRun(isDryRun);
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    origin.manager.getInventoryLoader().removeLink(request.build(), cluster.takeFence(), reply);
+    return reply;
+  }
+
+  private CompletableFuture<InventoryUpdate> removeSwitch(RemoveSwitchRequest.Builder request) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    origin.manager.getInventoryLoader().removeSwitch(request.build(), cluster.takeFence(), reply);
+    return reply;
+  }
+
+  private List<Long> listBookings() {
+    return IntStream.range(0, 3).mapToObj(cluster::getBookedMbps).toList();
+  }
+}

@@ -1,0 +1,25 @@
+# An inventory change books its own detours (OUTAGE-68)
+
+**Problem.** `remove-link` took a working reservation `DOWN` when the detour was too small, and exited with 0 without naming it. A raised delay did the same.
+
+**Invariant.** Unless a change is forced, each reservation whose path it breaks has a new path before the leader decides anything else.
+
+| Option | Verdict |
+|---|---|
+| Predict at the origin, then let restoration run | The first plan. A reserve can take the detour in between, and the controllers restore in another order than the prediction, which matters when the detours are nearly full |
+| Predict, and let the leader refuse if any affected booking has changed | A busy link is never removed, and the order is still open |
+| Move first, then remove | A refusal after half of the moves has changed something |
+| Search at the leader | Seconds on the admission thread for a busy switch, or on the search pool that new reserves need |
+| The origin plans, and the leader checks the plan and books it with the change | Chosen |
+
+Both sides run `RestorationSimulator`, which applies real decisions to a copy of the state with admission's `PathRules`. Table entries, labels and the memory budget therefore count as they do in a real
+restoration, without a second model of them. The leader searches only for reservations that appeared or lost their detour after the plan, at most 256; beyond that, or if one has no path, the origin plans again
+and gives the refusal. The leader logs the slots that it moved or left without a path, so the reply names what happened, not the prediction.
+
+**Costs.** The moves are not paced like a restoration, so the switches get them at once, as after a forced burst of resizes. Each side copies the state once, which shares its pages.
+The plan is greedy in slot order, and keeps the old paths booked as make before break requires. It can therefore refuse a change for which another order would fit.
+
+**A trap.** Path finders are cached by inventory revision. The simulated inventory has a revision that a real one may get later, so it must never reach that cache.
+A removal uses the indexed finder of the current inventory with its links masked; only changed delays need a finder of their own.
+
+**Older controllers** drop unknown fields, so 0.3.0 would execute a dry run. The fence reply now has `api_version`, and the Java client sends no dry run or unforced removal without it.
