@@ -66,6 +66,8 @@ class NoticeScenarios(FaultScenarios):
     def transfer_leadership(self):
         """A drain moves the leadership and the leader's switches."""
         self.set_sync_delay(SYNC_DELAY_US)
+        # A drain is refused while a pinned write quorum needs the member.
+        self.pin_quorums(self.ids, self.generator.randrange(self.majority, len(self.ids)))
         url, = self.cluster.get_urls([self.find_leader()])
         for request in ({}, {"cancel": True}):
             self.recorder.record_expectation(f"the drain request {request} succeeds", wait_until(

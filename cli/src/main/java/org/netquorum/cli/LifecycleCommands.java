@@ -192,8 +192,8 @@ final class LifecycleCommands {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
       throw new IllegalStateException(
-          id
-              + " made no progress for 30 s; check that its switches are connected to other controllers");
+          "%s made no progress for 30 s; check that its switches are connected to other controllers. It stays drained until its restart or \"netquorum drain %s --cancel\""
+              .formatted(id, id));
     }
 
     @Override

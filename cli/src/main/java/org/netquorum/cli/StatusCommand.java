@@ -69,13 +69,22 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
         .print(output);
     output.println();
     Table table =
-        new Table("CONTROLLER", "REGION", "ALIVE", "CONFIRMED", "SWITCHES", "ROUND_TRIP_MS", "URL");
+        new Table(
+            "CONTROLLER",
+            "REGION",
+            "ALIVE",
+            "CONFIRMED",
+            "DRAINED",
+            "SWITCHES",
+            "ROUND_TRIP_MS",
+            "URL");
     for (ControllerStatus controller : status.getControllersList()) {
       table.addRow(
           controller.getId(),
           controller.getRegion(),
           controller.getAlive(),
           controller.getConfirmed(),
+          controller.getDrained(),
           controller.getOwnedSwitchCount(),
           controller.getRoundTripMs(),
           controller.getApiUrl());

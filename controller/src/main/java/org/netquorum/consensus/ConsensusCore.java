@@ -293,6 +293,7 @@ final class ConsensusCore {
         replica.containsFloor() ? replica.log().getLastPosition() : replica.floor().getPosition(),
         replica.containsFloor() ? replica.floor().getPosition() : LogPosition.getDefaultInstance(),
         administration.getStalledIds(),
+        replica.getDeliveredConfiguration().stored().getDrainsMap(),
         Arrays.stream(StateClass.values()).map(administration::getQuorum).toList(),
         administration.getStatus());
   }

@@ -11,6 +11,7 @@ import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.DrainRecord;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
@@ -143,6 +144,17 @@ public final class ConsensusModule implements ReplicatedLog {
   /** Returns the former members that this controller keeps telling of their removal. */
   public List<Member> getRemovedMembers() {
     return applier.getView().removedMembers();
+  }
+
+  /** Returns the drained members, in ascending order. */
+  public List<Integer> getDrainedIds() {
+    return applier.getView().drains().keySet().stream().sorted().toList();
+  }
+
+  /** Returns whether this boot is drained. */
+  public boolean isDrained() {
+    DrainRecord drain = applier.getView().drains().get(getLocalId());
+    return drain != null && drain.getIncarnation() == incarnation;
   }
 
   /** Returns whether {@code id} is a member or is joining. Callable from any thread. */

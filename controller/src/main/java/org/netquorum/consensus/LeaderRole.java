@@ -7,6 +7,7 @@ import java.util.List;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.configuration.AdminCall;
 import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.configuration.DrainManager;
 import org.netquorum.consensus.configuration.MemberSecrets;
 import org.netquorum.consensus.configuration.MembershipChanger;
 import org.netquorum.consensus.configuration.OperatorWrites;
@@ -58,6 +59,7 @@ public final class LeaderRole implements Role {
   private final LeaseGrantor leases;
   private final QuorumResizer resizer;
   private final MembershipChanger membership;
+  private final DrainManager drains;
   private final OperatorWrites operatorWrites = new OperatorWrites();
   private final LeadershipTransfer transfer;
   private final StallDetector stalls;
@@ -95,6 +97,7 @@ public final class LeaderRole implements Role {
             operatorWrites,
             this::holdsNewestConfiguration,
             this::appendConfiguration);
+    drains = new DrainManager(replica, operatorWrites, acks::getAck, this::appendConfiguration);
     transfer = new LeadershipTransfer(replica, acks, this::announceSuccessor);
     stalls = new StallDetector(replica, acks);
     proposals = new ProposalQueue(replica.options().limits().getQueueBytes());
@@ -133,7 +136,13 @@ public final class LeaderRole implements Role {
       call.fail(Reason.OVERLOADED, "a membership change is in progress");
     } else if (call.request().hasResize()) {
       resizer.start(call);
-    } else {
+    } else if (call.request().hasDrain()) {
+      if (transfer.isLogClosed()) {
+        call.fail(Reason.OVERLOADED, "a leadership transfer is in progress");
+      } else {
+        drains.decideCall(call);
+      }
+    } else if (drains.checkRemoval(call)) {
       resizer.cancelAll("a membership change superseded this resize");
       membership.start(call);
     }
@@ -287,6 +296,9 @@ public final class LeaderRole implements Role {
     resizer.advance();
     membership.advance();
     appendSecretIfDue();
+    if (!transfer.isLogClosed()) {
+      drains.endObsoleteDrains();
+    }
     transfer.advance();
   }
 

@@ -2,6 +2,8 @@ package org.netquorum.consensus;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.netquorum.consensus.wire.DrainChange;
+import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
@@ -48,9 +50,9 @@ public interface LogAdministration {
       long queuedBytes) {}
 
   /**
-   * Returns this interface for one request of an operator. Its pins and membership changes have no
-   * effect if they would undo an operator's write that follows {@code fence}, and it accepts disks
-   * only in an outage that began before {@code fence}.
+   * Returns this interface for one request of an operator. Its pins, drains and membership changes
+   * have no effect if they would undo an operator's write that follows {@code fence}, and it
+   * accepts disks only in an outage that began before {@code fence}.
    */
   LogAdministration withFence(WriteFence fence);
 
@@ -95,6 +97,18 @@ public interface LogAdministration {
    * directory. A request for the present members only fences delayed requests.
    */
   CompletableFuture<Void> changeMembers(List<Member> members);
+
+  /**
+   * Removes one member like {@link #changeMembers}, unless the undrained ones among {@code working}
+   * would be no majority of the rest.
+   */
+  CompletableFuture<Void> removeMember(int controllerId, WorkingMembers working);
+
+  /**
+   * Starts, checks or cancels the drain of this boot. A drain is refused unless the other undrained
+   * members among {@code working} are a majority, and meet every pinned write quorum.
+   */
+  CompletableFuture<Void> changeDrain(DrainChange.Kind kind, WorkingMembers working);
 
   /**
    * Declares that no disk of a running controller was rolled back, so that a majority of them can

@@ -1,8 +1,10 @@
 package org.netquorum.consensus;
 
 import java.util.List;
+import java.util.Map;
 import org.netquorum.consensus.LogAdministration.LogStatus;
 import org.netquorum.consensus.LogAdministration.QuorumSetting;
+import org.netquorum.consensus.wire.DrainRecord;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Member;
 
@@ -13,6 +15,7 @@ import org.netquorum.model.Member;
  * @param visibleIndexes per strong class
  * @param votersPosition the entry as of which {@code voterIds} are known
  * @param membershipPosition the vote floor, or the default instance if the local log lacks it
+ * @param drains the committed ones, by member id
  * @param quorums per class
  */
 public record LogView(
@@ -26,5 +29,6 @@ public record LogView(
     LogPosition votersPosition,
     LogPosition membershipPosition,
     List<Integer> stalledIds,
+    Map<Integer, DrainRecord> drains,
     List<QuorumSetting> quorums,
     LogStatus status) {}

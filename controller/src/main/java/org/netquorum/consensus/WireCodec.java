@@ -69,6 +69,10 @@ public final class WireCodec {
         int stateClass = message.getAdminRequest().getResize().getStateClass();
         require(
             stateClass >= 0 && stateClass < StateClass.values().length, "state_class", stateClass);
+        if (message.getAdminRequest().hasDrain()) {
+          int drainedId = message.getAdminRequest().getDrain().getControllerId();
+          require(drainedId == senderId, "drained controller id", drainedId);
+        }
       }
       default -> {}
     }
@@ -128,6 +132,9 @@ public final class WireCodec {
       validateMembers(payload.getConfiguration().getJoiningMembersList());
       validateMembers(payload.getConfiguration().getOutgoingMembersList());
       validateMembers(payload.getConfiguration().getRemovedMembersList());
+      for (int drainedId : payload.getConfiguration().getDrainsMap().keySet()) {
+        validateId(drainedId);
+      }
     }
     return payload;
   }

@@ -86,7 +86,10 @@ final class AssignmentPlanner {
         bulkConnections.setAwaited(switchIndex, false);
         continue;
       }
-      ControllerStatus successor = round.findBestController(switchIndex, true);
+      ControllerStatus successor =
+          connected
+              ? round.findBestController(switchIndex, true)
+              : round.findAnyController(switchIndex, true);
       boolean unowned = owners.getOwner(switchIndex).epoch() == 0;
       if (successor == null || unowned) {
         bulkConnections.setAwaited(switchIndex, true);
@@ -105,7 +108,10 @@ final class AssignmentPlanner {
         long sinceNanos = orphanedSinceNanos.getOrDefault(switchIndex, nowNanos);
         orphaned.put(switchIndex, sinceNanos);
         if (nowNanos - sinceNanos >= INTERIM_OWNER_GRACE_NANOS) {
-          successor = round.findBestController(switchIndex, false);
+          successor =
+              owner == null
+                  ? round.findAnyController(switchIndex, false)
+                  : round.findBestController(switchIndex, false);
         }
       }
       if (successor != null && !round.isFull()) {

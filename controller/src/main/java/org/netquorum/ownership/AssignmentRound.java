@@ -31,6 +31,7 @@ final class AssignmentRound {
   private final OwnerTable owners;
   private final @Nullable ControllerStatus[] statusById = new ControllerStatus[Member.MAX_ID + 1];
   private final ControllerStatus[] eligibleControllers;
+  private final ControllerStatus[] drainedControllers;
   private final int[] switchCounts = new int[Member.MAX_ID + 1];
   private final Map<Integer, Assignment.Builder> assignments = new TreeMap<>();
   private final Map<Integer, Long> epochFloors = new TreeMap<>();
@@ -49,6 +50,10 @@ final class AssignmentRound {
     statuses.forEach(status -> statusById[status.member().id()] = status);
     eligibleControllers =
         statuses.stream().filter(ControllerStatus::isEligible).toArray(ControllerStatus[]::new);
+    drainedControllers =
+        statuses.stream()
+            .filter(status -> status.state() == ControllerStatus.State.DRAINING)
+            .toArray(ControllerStatus[]::new);
     for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
       addToOwnerCount(switchIndex, 1);
     }
@@ -90,9 +95,20 @@ final class AssignmentRound {
 
   /** Prefers controllers without a backoff, then the switch's region, then the fewest switches. */
   @Nullable ControllerStatus findBestController(int switchIndex, boolean requireConnection) {
+    return findBestAmong(eligibleControllers, switchIndex, requireConnection);
+  }
+
+  /** Like {@link #findBestController}, with a drained controller as the last resort. */
+  @Nullable ControllerStatus findAnyController(int switchIndex, boolean requireConnection) {
+    ControllerStatus best = findBestController(switchIndex, requireConnection);
+    return best != null ? best : findBestAmong(drainedControllers, switchIndex, requireConnection);
+  }
+
+  private @Nullable ControllerStatus findBestAmong(
+      ControllerStatus[] candidates, int switchIndex, boolean requireConnection) {
     ControllerStatus best = null;
     long bestCost = Long.MAX_VALUE;
-    for (ControllerStatus candidate : eligibleControllers) {
+    for (ControllerStatus candidate : candidates) {
       if (!requireConnection || candidate.connectedSwitches().get(switchIndex)) {
         long cost =
             getSwitchCount(candidate)

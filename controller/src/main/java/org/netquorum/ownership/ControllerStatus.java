@@ -23,7 +23,7 @@ record ControllerStatus(
     SILENT,
     /** Is not ready. Keeps the switches of its current incarnation and gets no others. */
     UNREADY,
-    /** Hands over its switches. */
+    /** Is ready, hands over its switches, and takes only those that no other member can serve. */
     DRAINING,
     /** Takes the switches that need an owner. */
     READY,

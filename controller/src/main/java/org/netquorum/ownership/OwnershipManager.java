@@ -2,6 +2,7 @@ package org.netquorum.ownership;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
@@ -30,6 +31,7 @@ public final class OwnershipManager implements ConnectionListener {
   private final ReservationTable reservations;
   private final PeerChannel channel;
   private final PeerHealth health;
+  private final BooleanSupplier isDrained;
   private final BurstSetting meterBurst;
   private final OwnerAssigner assigner;
   private final BitSet connectedSwitches = new BitSet();
@@ -37,7 +39,6 @@ public final class OwnershipManager implements ConnectionListener {
   private ControllerReport sentReport = ControllerReport.getDefaultInstance();
   private long nextReportNanos;
   private boolean tickScheduled;
-  private volatile boolean draining;
 
   public OwnershipManager(
       Scheduler scheduler,
@@ -46,6 +47,7 @@ public final class OwnershipManager implements ConnectionListener {
       ReservationTable reservations,
       PeerChannel channel,
       PeerHealth health,
+      BooleanSupplier isDrained,
       MeterBurst meterBurst) {
     this.scheduler = scheduler;
     this.log = log;
@@ -53,6 +55,7 @@ public final class OwnershipManager implements ConnectionListener {
     this.reservations = reservations;
     this.channel = channel;
     this.health = health;
+    this.isDrained = isDrained;
     this.meterBurst = BurstSettings.encodeBurst(meterBurst);
     assigner = new OwnerAssigner(scheduler, log, owners, reservations, health);
   }
@@ -74,15 +77,6 @@ public final class OwnershipManager implements ConnectionListener {
           });
       scheduler.repeat(TICK_NANOS, this::onTick);
     });
-  }
-
-  public boolean isDraining() {
-    return draining;
-  }
-
-  /** A draining controller hands over all its switches and takes none. Callable from any thread. */
-  public void setDraining(boolean draining) {
-    this.draining = draining;
   }
 
   /** Counts the switches of every incarnation of this controller. */
@@ -145,7 +139,7 @@ public final class OwnershipManager implements ConnectionListener {
         ControllerReport.newBuilder()
             .setIncarnation(log.getIncarnation())
             .setReady(log.isReady())
-            .setDraining(draining)
+            .setDraining(isDrained.getAsBoolean())
             .setMeterBurst(meterBurst)
             .setConnectedSwitches(encodedConnections);
     for (Member member : log.getMembers()) {

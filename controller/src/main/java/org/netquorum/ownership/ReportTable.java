@@ -90,11 +90,11 @@ final class ReportTable {
     if (entry == null) {
       return State.SILENT;
     }
-    if (entry.report().getDraining()) {
-      return State.DRAINING;
-    }
     if (!entry.report().getReady()) {
       return State.UNREADY;
+    }
+    if (entry.report().getDraining()) {
+      return State.DRAINING;
     }
     long eligibleNanos = nowNanos - eligibleSinceNanos.computeIfAbsent(id, _ -> nowNanos);
     return eligibleNanos >= STABLE_AFTER_NANOS ? State.STABLE : State.READY;

@@ -35,9 +35,9 @@ import org.netquorum.server.api.FenceSource;
 import org.netquorum.server.fence.FenceTracker;
 import org.netquorum.server.service.BackupExporter;
 import org.netquorum.server.service.ClusterGrpcService;
-import org.netquorum.server.service.DrainAnnouncer;
 import org.netquorum.server.service.InventoryGrpcService;
 import org.netquorum.server.service.Lifecycle;
+import org.netquorum.server.service.MemberProbe;
 import org.netquorum.server.service.OwnershipGrpcService;
 import org.netquorum.server.service.QuorumGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
@@ -75,7 +75,7 @@ public final class ControllerAssembly {
   private static final int HEAP_TOPIC = 7;
   public static final int TOKEN_TOPIC = 8;
   private static final int FENCE_TOPIC = 9;
-  private static final int DRAIN_TOPIC = 10;
+  private static final int MEMBER_PROBE_TOPIC = 10;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -200,6 +200,7 @@ public final class ControllerAssembly {
             reservationState,
             network.openChannel(stateThread, OWNERSHIP_TOPIC),
             health,
+            log::isDrained,
             config.meterBurst());
     southbound =
         new Southbound(
@@ -230,7 +231,7 @@ public final class ControllerAssembly {
             network.openChannel(stateThread, POLICY_TOPIC),
             health,
             view,
-            ownership::isDraining,
+            log::isDrained,
             environment.getWallClock());
     tokens =
         TokenModule.start(
@@ -323,21 +324,11 @@ public final class ControllerAssembly {
         new ReservationFeed(
             stateThread, log, reservationState, positionOffset, encoder::encodeReservation);
 
-    DrainAnnouncer drains =
-        new DrainAnnouncer(
-            log,
-            network.openChannel(stateThread, DRAIN_TOPIC),
-            network.getHealth(),
-            ownership::isDraining);
-    drains.start(stateThread);
-    Lifecycle lifecycle =
-        new Lifecycle(
-            log,
-            log.getAdministration(),
-            network.getHealth(),
-            ownership,
-            drains,
-            stateThread::getNanos);
+    MemberProbe memberProbe =
+        new MemberProbe(
+            log, network.openChannel(stateThread, MEMBER_PROBE_TOPIC), network.getHealth());
+    memberProbe.start(stateThread);
+    Lifecycle lifecycle = new Lifecycle(log, ownership, memberProbe);
     return List.of(
         new ReservationGrpcService(
             stateThread, reservations, reservationFeed, encoder, backgroundPool),

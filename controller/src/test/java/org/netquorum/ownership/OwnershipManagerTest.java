@@ -213,10 +213,12 @@ class OwnershipManagerTest {
     startCluster(LARGE_SWITCH_COUNT);
     ControllerHost leader = getLeader();
     ControllerHost follower = listFollowers().getFirst();
+    setDraining(follower, true);
     deployment.setDropFilter((senderId, _, topic, _) ->
         senderId == leader.getId() && topic == ControllerAssembly.CONSENSUS_TOPIC);
-    setDraining(follower, true);
-    advanceMillis(2_000);
+    advanceMillis(200);
+    assertNotEquals(0, countOwnedSwitches(follower));
+    advanceMillis(1_800);
     assertNotEquals(leader, getLeader());
     deployment.setDropFilter(null);
     advanceMillis(8_000);

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.DrainChange;
+import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
@@ -133,6 +135,16 @@ final class SimulatedLog implements LogAdministration {
   @Override
   public void setCandidateOrder(List<Integer> controllerIds) {
     candidateOrders.add(controllerIds);
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMember(int controllerId, WorkingMembers working) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Void> changeDrain(DrainChange.Kind kind, WorkingMembers working) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

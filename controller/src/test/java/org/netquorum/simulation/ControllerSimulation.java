@@ -30,6 +30,7 @@ import org.netquorum.simulation.checker.MonotonicRevisions;
 import org.netquorum.simulation.checker.NetworkHistory;
 import org.netquorum.simulation.checker.ReservationHistory;
 import org.netquorum.simulation.checker.SingleOwner;
+import org.netquorum.simulation.checker.StoppableMinority;
 import org.netquorum.simulation.checker.TimelyAnswers;
 import org.netquorum.simulation.checker.TruthfulRefusals;
 
@@ -139,6 +140,7 @@ public final class ControllerSimulation {
             new SingleOwner(deployment),
             new BoundedViews(deployment.getDataPlane(), networkHistory),
             new MinorityRefusal(deployment, operator),
+            new StoppableMinority(operator),
             new CatchUpFirst(deployment),
             new TruthfulRefusals(deployment.getDataPlane(), networkHistory),
             new CorrectEgress(deployment.getDataPlane()),

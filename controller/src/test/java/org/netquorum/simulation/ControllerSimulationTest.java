@@ -45,6 +45,14 @@ class ControllerSimulationTest {
             seed, "InstalledDelivery", FaultInjector.Fault.SLOW_SWITCH));
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void concurrentDrainsAndRemovalsLeaveAMajority(long seed) {
+    assertDoesNotThrow(() ->
+        ControllerSimulation.runSeedWithChecker(
+            seed, "StoppableMinority", FaultInjector.Fault.DRAIN));
+  }
+
   @Test
   void finishedRunIsUnreachable() {
     WeakReference<PrintStream> traceOutput = runTracedSeed();

@@ -145,8 +145,7 @@ final class FaultInjector {
       case CHANGE_MEMBERS -> operator.changeMembers();
       case CHANGE_QUORUM -> operator.changeQuorum();
       case CHANGE_INVENTORY -> operator.changeInventory();
-      case DRAIN ->
-          toggleFault(hostFault, isActive -> operator.setDraining(host.getId(), isActive));
+      case DRAIN -> applyFault(hostFault, () -> {}, operator.startConcurrentDrains(host.getId()));
       case LINK_FAILURE -> {
         int linkIndex = random.nextInt(dataPlane.getLinkCount());
         toggleFault(fault + " " + linkIndex, isActive -> dataPlane.setLinkCut(linkIndex, isActive));

@@ -2,6 +2,7 @@ package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -196,13 +197,100 @@ class LifecycleTest {
   }
 
   @Test
-  void drainDoesNotCompleteWhileAPinnedWriteQuorumNeedsTheMember() {
+  void drainIsRefusedWhileAPinnedWriteQuorumNeedsTheMember() {
     setQuorum(leaderId, "reservation", 3).awaitResponse();
+    assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());
+    advanceMillis(5_000);
+    assertEquals(List.of(), listDrainedIds(leaderId));
+    assertEquals(leaderId, deployment.findLeader().orElseThrow().getId());
+    setQuorum(leaderId, "reservation", 0).awaitResponse();
     drainController(leaderId).awaitResponse();
     advanceMillis(5_000);
+    setQuorum(leaderId, "reservation", 3).awaitResponse();
     assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());
     setQuorum(leaderId, "reservation", 0).awaitResponse();
     assertEquals(DrainResponse.getDefaultInstance(), drainController(leaderId).awaitResponse());
+  }
+
+  @Test
+  void onlyOneOfTwoConcurrentDrainsTakesEffect() {
+    advanceMillis(1_000);
+    var first = drainController(followerId);
+    var second = drainController(otherFollowerId);
+    first.awaitCompletion();
+    second.awaitCompletion();
+    var accepted = first.isSuccessful() ? first : second;
+    assertEquals(DrainResponse.getDefaultInstance(), accepted.getResponse());
+    assertEquals(Reason.INVALID_ARGUMENT, (first.isSuccessful() ? second : first).getReason());
+    advanceMillis(500);
+    for (int id = 1; id <= 3; id++) {
+      assertEquals(List.of("c" + accepted.getControllerId()), listDrainedIds(id));
+      assertTrue(deployment.readStatus(id).getProblemsList().toString().contains("drained"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 50, 100, 150, 200, 300})
+  void onlyOneOfARemovalAndAConcurrentDrainTakesEffect(int delayMillis) {
+    advanceMillis(1_000);
+    var removal = removeController(leaderId, otherFollowerId);
+    advanceMillis(delayMillis);
+    var drain = drainController(followerId);
+    assertNotEquals(
+        removal.awaitCompletion().isSuccessful(), drain.awaitCompletion().isSuccessful());
+    advanceMillis(500);
+    assertEquals(drain.isSuccessful() ? 1 : 0, listDrainedIds(leaderId).size());
+    assertEquals(
+        drain.isSuccessful() ? 3 : 2, deployment.readStatus(leaderId).getControllersCount());
+  }
+
+  @Test
+  void drainedMemberOwnsTheSwitchesThatNoOtherMemberReaches() {
+    connectSwitch(followerId, otherFollowerId);
+    drainController(followerId).awaitResponse();
+    advanceMillis(8_000);
+    assertEquals(0, deployment.readStatus(followerId).getReconciledSwitchCount());
+    deployment.getHost(otherFollowerId).killProcess();
+    advanceMillis(2_000);
+    assertEquals(1, deployment.readStatus(followerId).getReconciledSwitchCount());
+    connectSwitch(followerId, leaderId);
+    advanceMillis(2_000);
+    assertEquals(1, deployment.readStatus(leaderId).getReconciledSwitchCount());
+  }
+
+  @Test
+  void drainOutlastsTheRestartOfTheLeaderAndEndsWithItsCancellation() {
+    drainController(followerId).awaitResponse();
+    deployment.getHost(leaderId).killProcess();
+    deployment.getHost(leaderId).startProcess();
+    advanceMillis(10_000);
+    assertEquals(List.of("c" + followerId), listDrainedIds(leaderId));
+    assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());
+    cancelDrain(followerId).awaitResponse();
+    assertEquals(List.of(), listDrainedIds(followerId));
+    drainController(leaderId).awaitResponse();
+  }
+
+  @Test
+  void drainEndsWithTheRemovalOfItsMember() {
+    drainController(followerId).awaitResponse();
+    assertEquals(
+        Reason.INVALID_ARGUMENT,
+        removeController(leaderId, otherFollowerId).awaitCompletion().getReason());
+    removeController(leaderId, followerId).awaitResponse();
+    advanceMillis(500);
+    assertFalse(deployment.readStatus(leaderId).getProblemsList().toString().contains("drained"));
+  }
+
+  @Test
+  void drainThatIsAbandonedDuringItsProbeDoesNotUndoALaterCancellation() {
+    advanceMillis(1_000);
+    var drain = drainController(followerId);
+    advanceMillis(20);
+    drain.abandon();
+    cancelDrain(followerId).awaitResponse();
+    advanceMillis(4_000);
+    assertEquals(List.of(), listDrainedIds(leaderId));
   }
 
   @Test
@@ -323,6 +411,18 @@ class LifecycleTest {
   private ClientCall<DrainRequest, DrainResponse> drainController(int id) {
     return deployment.startCall(
         id, ClusterServiceGrpc.getDrainMethod(), DrainRequest.getDefaultInstance());
+  }
+
+  private ClientCall<?, ?> cancelDrain(int id) {
+    return deployment.startCall(
+        id, ClusterServiceGrpc.getDrainMethod(), DrainRequest.newBuilder().setCancel(true).build());
+  }
+
+  private List<String> listDrainedIds(int observerId) {
+    return deployment.readStatus(observerId).getControllersList().stream()
+        .filter(ControllerStatus::getDrained)
+        .map(ControllerStatus::getId)
+        .toList();
   }
 
   private ClientCall<?, ?> addSpareController(int originId) {

@@ -42,6 +42,8 @@ class SeededBugTest {
             ~ Reason.NO_QUORUM ~ Reason.NO_CAPACITY
           CatchUpFirst ~ ROLL_BACK_DISK ~ report an empty state as current ~ server/status/Readiness \
             ~ !caughtUp && log.isReady() ~ true
+          StoppableMinority ~ DRAIN ~ count drained members as working ~ consensus/configuration/DrainManager \
+            ~ !newest.stored().containsDrains(id) ~ true
           TimelyAnswers ~ LINK_FAILURE ~ never answer a failed call ~ server/service/Replies \
             ~ sendError(observer, failure); ~ ;
           TruthfulRefusals ~ SWITCH_PAUSE ~ treat a stale link as down ~ routing/LinkFilter \

@@ -13,6 +13,7 @@ import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
+import org.netquorum.api.DrainResponse;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
 import org.netquorum.api.LinkBooking;
@@ -35,6 +36,8 @@ public final class SimulatedOperator {
   private final SimulatedDeployment deployment;
   private final RandomGenerator random;
   private final BitSet changedLinks = new BitSet();
+  private final BitSet requestedDrains = new BitSet();
+  private final BitSet polledDrains = new BitSet();
   private List<Integer> memberIds;
 
   /** Differs from {@link #memberIds} until the requested change is acknowledged. */
@@ -160,12 +163,50 @@ public final class SimulatedOperator {
         deployment.drawElement(memberIds), QuorumServiceGrpc.getSetQuorumMethod(), request.build());
   }
 
-  /** A drained controller transfers its leadership and its switches. */
-  void setDraining(int controllerId, boolean isDraining) {
-    deployment.startCall(
-        controllerId,
-        ClusterServiceGrpc.getDrainMethod(),
-        DrainRequest.newBuilder().setCancel(!isDraining).build());
+  /**
+   * Drains {@code controllerId} and a random subset of the other members at once, sometimes during
+   * a membership change. Returns the action that cancels these drains.
+   */
+  Runnable startConcurrentDrains(int controllerId) {
+    List<Integer> ids =
+        Stream.concat(Stream.of(controllerId), memberIds.stream().filter(_ -> random.nextBoolean()))
+            .distinct()
+            .toList();
+    if (random.nextBoolean()) {
+      changeMembers();
+    }
+    ids.forEach(id -> setDraining(id, true));
+    return () -> ids.forEach(id -> setDraining(id, false));
+  }
+
+  private void setDraining(int controllerId, boolean isDraining) {
+    requestedDrains.set(controllerId, isDraining);
+    if (!polledDrains.get(controllerId)) {
+      polledDrains.set(controllerId);
+      pollDrain(controllerId);
+    }
+  }
+
+  /** Repeats the call, like the command line, until it has the requested result or is refused. */
+  private void pollDrain(int controllerId) {
+    boolean isDraining = requestedDrains.get(controllerId);
+    var call =
+        deployment.startCall(
+            controllerId,
+            ClusterServiceGrpc.getDrainMethod(),
+            DrainRequest.newBuilder().setCancel(!isDraining).build());
+    call.addCallback(() -> {
+      boolean isUnfinished =
+          call.isSuccessful()
+              ? isDraining && !call.getResponse().equals(DrainResponse.getDefaultInstance())
+              : (call.isRetryable() || call.getReason() == Reason.STALE_FENCE)
+                  && memberIds.contains(controllerId);
+      if (isUnfinished || isDraining != requestedDrains.get(controllerId)) {
+        deployment.getEvents().schedule(RETRY_PERIOD_NANOS, () -> pollDrain(controllerId));
+      } else {
+        polledDrains.clear(controllerId);
+      }
+    });
   }
 
   /** Removes a link of limited capacity, or loads it with another capacity. */
@@ -200,11 +241,12 @@ public final class SimulatedOperator {
 
   /** Ends all drains, completes the membership change, and restores the removed links. */
   void finishChanges() {
-    deployment.getHosts().forEach(host -> setDraining(host.getId(), false));
+    requestedDrains.stream().boxed().toList().forEach(id -> setDraining(id, false));
     deployment.runUntil(
         MEMBERSHIP_TIMEOUT_MILLIS,
         "the members " + memberIds + " become " + nextMemberIds,
         () -> memberIds.equals(nextMemberIds));
+    deployment.runUntil(MEMBERSHIP_TIMEOUT_MILLIS, "all drains have ended", polledDrains::isEmpty);
     Topology.Builder topology = Topology.newBuilder();
     changedLinks.stream()
         .mapToObj(deployment.getDataPlane()::getLink)

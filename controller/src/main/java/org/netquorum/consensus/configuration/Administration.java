@@ -24,11 +24,12 @@ import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.snapshot.SnapshotManager;
 import org.netquorum.consensus.wire.AdminReply;
 import org.netquorum.consensus.wire.AdminRequest;
+import org.netquorum.consensus.wire.DrainChange;
 import org.netquorum.consensus.wire.LogPosition;
-import org.netquorum.consensus.wire.MembershipRecord;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.QuorumRecord;
 import org.netquorum.consensus.wire.ResizeRequest;
+import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
@@ -155,11 +156,21 @@ public final class Administration {
     replica.candidates().setRankedIds(controllerIds);
   }
 
-  CompletableFuture<Void> changeMembers(MembershipRecord request, @Nullable WriteFence fence) {
+  CompletableFuture<Void> changeDrain(
+      DrainChange.Kind kind, WorkingMembers working, @Nullable WriteFence fence) {
+    DrainChange.Builder change =
+        DrainChange.newBuilder()
+            .setKind(kind)
+            .setControllerId(replica.getLocalId())
+            .setIncarnation(replica.confirmation().getIncarnation());
     return submit(
-        AdminRequest.newBuilder().setChangeMembers(request),
+        AdminRequest.newBuilder().setDrain(change).setWorkingMembers(working),
         fence,
-        MembershipChanger.CATCH_UP_TIMEOUT_NANOS + TIMEOUT_NANOS);
+        TIMEOUT_NANOS);
+  }
+
+  CompletableFuture<Void> changeMembers(AdminRequest.Builder request, @Nullable WriteFence fence) {
+    return submit(request, fence, MembershipChanger.CATCH_UP_TIMEOUT_NANOS + TIMEOUT_NANOS);
   }
 
   CompletableFuture<Void> acceptDisks(@Nullable WriteFence fence) {
@@ -215,7 +226,11 @@ public final class Administration {
       completeCalls();
     } else if (reply.getReason() == Reason.STALE_FENCE_VALUE && call.fence != null) {
       callsByNonce.remove(reply.getNonce());
-      call.future.completeExceptionally(call.fence.createRefusal("a quorum or the membership"));
+      String object =
+          call.request.hasDrain()
+              ? "the drain of " + Member.formatId(replica.getLocalId())
+              : "a quorum or the membership";
+      call.future.completeExceptionally(call.fence.createRefusal(object));
     } else {
       Reason reason = Reason.forNumber(reply.getReason());
       fail(call, Objects.requireNonNullElse(reason, Reason.OUTCOME_UNKNOWN), reply.getMessage());

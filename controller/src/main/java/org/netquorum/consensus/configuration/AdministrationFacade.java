@@ -10,7 +10,10 @@ import org.netquorum.api.Reason;
 import org.netquorum.consensus.AdministrationException;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.LogView;
+import org.netquorum.consensus.wire.AdminRequest;
+import org.netquorum.consensus.wire.DrainChange;
 import org.netquorum.consensus.wire.MembershipRecord;
+import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
@@ -99,11 +102,27 @@ public final class AdministrationFacade implements LogAdministration {
 
   @Override
   public CompletableFuture<Void> changeMembers(List<Member> members) {
+    return submitMembers(members, AdminRequest.newBuilder());
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMember(int controllerId, WorkingMembers working) {
+    return submitMembers(
+        view.get().members().stream().filter(member -> member.id() != controllerId).toList(),
+        AdminRequest.newBuilder().setWorkingMembers(working));
+  }
+
+  @Override
+  public CompletableFuture<Void> changeDrain(DrainChange.Kind kind, WorkingMembers working) {
+    return forwardCall(() -> target.changeDrain(kind, working, fence));
+  }
+
+  private CompletableFuture<Void> submitMembers(List<Member> members, AdminRequest.Builder call) {
     MembershipRecord.Builder request =
         MembershipRecord.newBuilder().addAllMembers(MemberCodec.encodeMembers(members));
     // The caller derived its request from these members; the consensus thread may know newer ones.
     request.addAllPreviousIds(view.get().members().stream().map(Member::id).toList());
-    return forwardCall(() -> target.changeMembers(request.build(), fence));
+    return forwardCall(() -> target.changeMembers(call.setChangeMembers(request), fence));
   }
 
   @Override

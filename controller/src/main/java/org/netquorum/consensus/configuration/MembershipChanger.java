@@ -16,6 +16,7 @@ import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.read.LeaseGrantor;
 import org.netquorum.consensus.wire.AdminRequest;
 import org.netquorum.consensus.wire.ConfigurationRecord;
+import org.netquorum.consensus.wire.DrainChange;
 import org.netquorum.consensus.wire.MemberRecord;
 import org.netquorum.consensus.wire.QuorumRecord;
 import org.netquorum.model.Member;
@@ -82,9 +83,13 @@ public final class MembershipChanger {
 
   /**
    * Returns whether {@code request} must wait for the end of the change. Until the new controllers
-   * have caught up, W must still follow failures. The change would remove a pin.
+   * have caught up, W must still follow failures. The change would remove a pin. The end of a drain
+   * cannot cost a majority.
    */
   public boolean excludesRequest(AdminRequest request) {
+    if (request.getDrain().getKind() == DrainChange.Kind.CANCEL) {
+      return false;
+    }
     boolean hasPassedCatchUp =
         call == null
             ? replica.configurations().getNewest().isJoint()

@@ -75,7 +75,8 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
         () ->
             CompletableFuture.completedFuture(CallFences.getCurrent())
                 .thenComposeAsync(
-                    fence -> lifecycle.setDraining(fence, !request.getCancel()), stateThread));
+                    request.getCancel() ? lifecycle::cancelDrain : lifecycle::startDrain,
+                    stateThread));
   }
 
   @Override

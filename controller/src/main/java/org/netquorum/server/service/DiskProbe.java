@@ -14,12 +14,12 @@ import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration.LogStatus;
 import org.netquorum.model.StateClass;
-import org.netquorum.server.wire.DrainAnnouncement;
+import org.netquorum.server.wire.ProbeAnnouncement;
 
 /**
  * Finds the members that can store a log entry now; an idle log reveals no hung disk. A member
  * answers a probe once it is confirmed and has stored an entry that it appended after receiving the
- * probe. Probes and answers are fields of {@link DrainAnnouncement}. State thread only.
+ * probe. Probes and answers are fields of {@link ProbeAnnouncement}. State thread only.
  */
 final class DiskProbe {
   /** 3 s of calls of {@link #poll}, so that a pause of this process is no timeout. */
@@ -72,11 +72,11 @@ final class DiskProbe {
   }
 
   /** {@code announcementsById} includes the local announcement. */
-  void poll(Map<Integer, DrainAnnouncement> announcementsById) {
+  void poll(Map<Integer, ProbeAnnouncement> announcementsById) {
     pollCount++;
     serveProbes(
         announcementsById.values().stream()
-            .map(DrainAnnouncement::getDiskProbeId)
+            .map(ProbeAnnouncement::getDiskProbeId)
             .filter(probeId -> probeId != 0)
             .toList());
     if (!waiters.isEmpty()) {

@@ -1,53 +1,38 @@
 package org.netquorum.server.service;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.consensus.AdministrationException;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.DrainChange;
+import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.ownership.OwnershipManager;
-import org.netquorum.reservation.Arguments;
-import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.WriteFence;
 
-/** Membership changes and draining. State thread only. */
+/**
+ * Membership changes and drains. This controller finds the working members, and the leader decides.
+ * State thread only.
+ */
 public final class Lifecycle {
   private final ConsensusModule log;
   private final LogAdministration administration;
-  private final PeerHealth health;
   private final OwnershipManager ownership;
-  private final DrainAnnouncer drains;
-  private final LongSupplier clock;
+  private final MemberProbe probe;
 
-  // When the last request of each kind was executed, or else when this process started.
-  private long lastDrainNanos;
-  private long lastCancellationNanos;
-
-  public Lifecycle(
-      ConsensusModule log,
-      LogAdministration administration,
-      PeerHealth health,
-      OwnershipManager ownership,
-      DrainAnnouncer drains,
-      LongSupplier clock) {
+  public Lifecycle(ConsensusModule log, OwnershipManager ownership, MemberProbe probe) {
     this.log = log;
-    this.administration = administration;
-    this.health = health;
+    administration = log.getAdministration();
     this.ownership = ownership;
-    this.drains = drains;
-    this.clock = clock;
-    lastDrainNanos = clock.getAsLong();
-    lastCancellationNanos = lastDrainNanos;
+    this.probe = probe;
   }
 
   /** Adding a member again, with the same values, succeeds, so that the call can be repeated. */
@@ -71,40 +56,50 @@ public final class Lifecycle {
         });
   }
 
-  /** Throws if the removal is refused whatever the probe would find. */
   private CompletableFuture<Void> startRemoval(WriteFence fence, int id) {
-    checkRemoval(id, log.getVoterIds());
-    return drains
-        .probeDisks(() -> listWorkingIdsWithout(id))
-        .thenCompose(storingIds -> changeMembers(() -> requestRemoval(fence, id, storingIds)));
-  }
-
-  private CompletableFuture<Void> requestRemoval(
-      WriteFence fence, int id, Collection<Integer> storingIds) {
-    checkRemoval(id, storingIds);
-    return administration
-        .withFence(fence)
-        .changeMembers(log.getMembers().stream().filter(member -> member.id() != id).toList());
+    requireMember(id);
+    return confirmRefusal(
+        probe
+            .probeMembers(id)
+            .thenCompose(working ->
+                changeMembers(() -> {
+                  requireMember(id);
+                  return administration.withFence(fence).removeMember(id, working);
+                })));
   }
 
   /**
-   * The leader rejects a change that is based on outdated members. A refusal does not reach the
-   * leader, so it stands only after a linearizable read.
+   * The leader rejects a change that is based on outdated members. A local refusal does not reach
+   * the leader, so it stands only after a linearizable read.
    */
   private CompletableFuture<Void> changeMembers(Supplier<CompletableFuture<Void>> startChange) {
     try {
       return startChange.get();
     } catch (ApiException _) {
-      CompletableFuture<Boolean> read = new CompletableFuture<>();
-      log.read(StateClass.OWNERSHIP, ReplicatedLog.MEMBERS_KEY, read::complete);
-      return read.thenCompose(isConfirmed -> {
-        if (!isConfirmed) {
-          throw new ApiException(
-              Reason.NO_QUORUM, "no quorum confirmed the members; retry on another controller");
-        }
-        return startChange.get();
-      });
+      return readMembers().thenCompose(_ -> startChange.get());
     }
+  }
+
+  /** A leader that is cut off finds no working majority, although another controller may. */
+  private CompletableFuture<Void> confirmRefusal(CompletableFuture<Void> composedChange) {
+    return composedChange.exceptionallyCompose(failure -> {
+      CompletableFuture<Void> refusal = CompletableFuture.failedFuture(failure);
+      return failure.getCause() instanceof AdministrationException error
+              && error.getReason() == Reason.INVALID_ARGUMENT
+          ? readMembers().thenCompose(_ -> refusal)
+          : refusal;
+    });
+  }
+
+  private CompletableFuture<Void> readMembers() {
+    CompletableFuture<Boolean> read = new CompletableFuture<>();
+    log.read(StateClass.OWNERSHIP, ReplicatedLog.MEMBERS_KEY, read::complete);
+    return read.thenAccept(isConfirmed -> {
+      if (!isConfirmed) {
+        throw new ApiException(
+            Reason.NO_QUORUM, "no quorum confirmed the members; retry on another controller");
+      }
+    });
   }
 
   private List<Member> computeMembersWith(Member added) {
@@ -132,30 +127,35 @@ public final class Lifecycle {
     return members;
   }
 
-  private void checkRemoval(int id, Collection<Integer> storingIds) {
+  private void requireMember(int id) {
     if (log.getMembers().stream().noneMatch(member -> member.id() == id)) {
       throw new ApiException(
           Reason.NOT_FOUND, "id " + Member.formatId(id) + " is not a controller of the cluster");
     }
-    requireMajorityWithout(
-        id, (int) log.getVoterIds().stream().filter(voterId -> voterId != id).count(), storingIds);
   }
 
   CompletableFuture<Void> acceptDisks(WriteFence fence) {
     return administration.withFence(fence).acceptDisks();
   }
 
-  /** An empty response to a drain says that the controller can be stopped. */
-  CompletableFuture<DrainResponse> setDraining(WriteFence fence, boolean draining) {
-    if (draining && getRemainingRoles().equals(DrainResponse.getDefaultInstance())) {
-      // A drain that is refused whatever the probe would find must append nothing.
-      requirePinnedQuorums(
-          requireMajorityWithout(log.getLocalId(), log.getVoterIds().size(), log.getVoterIds()));
-      return drains
-          .probeDisks(() -> listWorkingIdsWithout(log.getLocalId()))
-          .thenApply(storingIds -> applyDrainRequest(fence, draining, storingIds));
-    }
-    return CompletableFuture.completedFuture(applyDrainRequest(fence, draining, log.getVoterIds()));
+  /** An empty response says that the controller can be stopped. */
+  CompletableFuture<DrainResponse> startDrain(WriteFence fence) {
+    LogAdministration fenced = administration.withFence(fence);
+    int id = log.getLocalId();
+    // The probe appends entries, so it runs only if its result matters.
+    return confirmRefusal(
+            fenced
+                .changeDrain(DrainChange.Kind.CHECK, probe.estimateMembers(id))
+                .thenCompose(_ -> probe.probeMembers(id))
+                .thenCompose(working -> fenced.changeDrain(DrainChange.Kind.START, working)))
+        .thenApply(_ -> getRemainingRoles());
+  }
+
+  CompletableFuture<DrainResponse> cancelDrain(WriteFence fence) {
+    return administration
+        .withFence(fence)
+        .changeDrain(DrainChange.Kind.CANCEL, WorkingMembers.getDefaultInstance())
+        .thenApply(_ -> getRemainingRoles());
   }
 
   private DrainResponse getRemainingRoles() {
@@ -163,75 +163,5 @@ public final class Lifecycle {
         .setLeader(log.getLeaderId() == log.getLocalId())
         .setOwnedSwitchCount(ownership.getOwnedSwitchCount())
         .build();
-  }
-
-  private DrainResponse applyDrainRequest(
-      WriteFence fence, boolean draining, Collection<Integer> storingIds) {
-    if (fence.nanos() < (draining ? lastCancellationNanos : lastDrainNanos)) {
-      throw fence.createRefusal("the drain of " + Member.formatId(log.getLocalId()));
-    }
-    DrainResponse remaining = getRemainingRoles();
-    boolean isComplete = remaining.equals(DrainResponse.getDefaultInstance());
-    if (draining && (!ownership.isDraining() || isComplete)) {
-      long remainingCount =
-          requireMajorityWithout(log.getLocalId(), log.getVoterIds().size(), storingIds);
-      // A drained controller still counts for a pinned quorum; only a stopped one does not.
-      if (isComplete) {
-        requirePinnedQuorums(remainingCount);
-      }
-    }
-    if (draining) {
-      lastDrainNanos = clock.getAsLong();
-    } else {
-      lastCancellationNanos = clock.getAsLong();
-    }
-    ownership.setDraining(draining);
-    drains.announceState();
-    return remaining;
-  }
-
-  private void requirePinnedQuorums(long remainingCount) {
-    for (StateClass stateClass : StateClass.values()) {
-      LogAdministration.QuorumSetting quorum = administration.getQuorum(stateClass);
-      if (stateClass.isStrong() && !quorum.adaptive() && quorum.size().write() > remainingCount) {
-        throw Arguments.createError(
-            "without id %s, %d controllers remain, but the write quorum of %s is pinned at %d; lower or unpin it before the stop"
-                .formatted(
-                    Member.formatId(log.getLocalId()),
-                    remainingCount,
-                    stateClass.name().toLowerCase(Locale.ROOT),
-                    quorum.size().write()));
-      }
-    }
-  }
-
-  private List<Integer> listWorkingIdsWithout(int id) {
-    List<Integer> stalledIds = administration.getStalledIds();
-    return log.getVoterIds().stream()
-        .filter(voterId ->
-            voterId != id
-                && health.isAlive(voterId)
-                && !stalledIds.contains(voterId)
-                && !drains.isDraining(voterId))
-        .toList();
-  }
-
-  /** Returns the number of working members among {@code storingIds}, without {@code id}. */
-  private long requireMajorityWithout(int id, int memberCount, Collection<Integer> storingIds) {
-    List<Integer> workingIds =
-        listWorkingIdsWithout(id).stream().filter(storingIds::contains).toList();
-    // The next leader must reach a majority itself.
-    long liveCount =
-        workingIds.stream()
-            .mapToLong(leaderId ->
-                workingIds.stream().filter(peerId -> drains.areConnected(leaderId, peerId)).count())
-            .max()
-            .orElse(0);
-    if (liveCount <= memberCount / 2) {
-      throw Arguments.createError(
-          "without id %s, %d of %d controllers answer, reach each other, store the log and are not drained, which is no majority"
-              .formatted(Member.formatId(id), liveCount, memberCount));
-    }
-    return liveCount;
   }
 }

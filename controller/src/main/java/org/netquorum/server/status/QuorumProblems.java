@@ -67,6 +67,11 @@ public final class QuorumProblems {
     if (!silentIds.isEmpty()) {
       problems.add("no answer from " + formatIds(silentIds));
     }
+    if (!log.getDrainedIds().isEmpty()) {
+      problems.add(
+          "drained, until a restart or \"netquorum drain ID --cancel\": "
+              + formatIds(log.getDrainedIds()));
+    }
     List<Integer> stalledIds =
         log.getAdministration().getStalledIds().stream().filter(health::isAlive).toList();
     if (!stalledIds.isEmpty()) {

@@ -108,6 +108,7 @@ public final class StatusReporter {
               .setApiUrl(config.getApiUrl(member))
               .setAlive(health.isAlive(member.id()))
               .setConfirmed(logStatus.confirmedIds().contains(member.id()))
+              .setDrained(log.getDrainedIds().contains(member.id()))
               .setOwnedSwitchCount(ownedCounts[member.id()])
               .setRoundTripMs(health.getRoundTripNanos(member.id()) / 1e6));
       addConfigurationProblem(status, member);

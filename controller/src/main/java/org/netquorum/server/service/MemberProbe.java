@@ -3,41 +3,36 @@ package org.netquorum.server.service;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.server.wire.DrainAnnouncement;
+import org.netquorum.server.wire.ProbeAnnouncement;
 
 /**
- * Tells the members whether this controller is draining and which of them it cannot reach, and
- * records their announcements, which also carry each {@link DiskProbe}. State thread only.
+ * Finds the working members for a drain or a removal. Each controller announces which members it
+ * cannot reach; the announcements also carry each {@link DiskProbe}. State thread only.
  */
-public final class DrainAnnouncer {
+public final class MemberProbe {
   /** Repetition repairs lost messages. */
   private static final long INTERVAL_NANOS = 1_000_000_000L;
 
   private static final long CHANGE_POLL_INTERVAL_NANOS = 100_000_000L;
 
-  private final ReplicatedLog log;
+  private final ConsensusModule log;
   private final PeerChannel channel;
   private final PeerHealth health;
-  private final BooleanSupplier draining;
   private final DiskProbe diskProbe;
-  private final Map<Integer, DrainAnnouncement> announcementsById = new HashMap<>();
+  private final Map<Integer, ProbeAnnouncement> announcementsById = new HashMap<>();
 
-  public DrainAnnouncer(
-      ConsensusModule log, PeerChannel channel, PeerHealth health, BooleanSupplier draining) {
+  public MemberProbe(ConsensusModule log, PeerChannel channel, PeerHealth health) {
     this.log = log;
     this.channel = channel;
     this.health = health;
-    this.draining = draining;
     diskProbe = new DiskProbe(log);
   }
 
@@ -45,7 +40,7 @@ public final class DrainAnnouncer {
   public void start(Scheduler scheduler) {
     scheduler.execute(() -> {
       channel.setReceiver((senderId, message) ->
-          announcementsById.put(senderId, DrainAnnouncement.parseFrom(message)));
+          announcementsById.put(senderId, ProbeAnnouncement.parseFrom(message)));
       scheduler.repeat(INTERVAL_NANOS, this::announceState);
       scheduler.repeat(
           CHANGE_POLL_INTERVAL_NANOS,
@@ -55,7 +50,7 @@ public final class DrainAnnouncer {
               announceState();
             }
           });
-      // A restart ends a drain, and the new process learns of a leader before it is ready.
+      // A new process learns of a leader before it is ready, and so replaces its last announcement.
       log.addListener(
           new ReplicatedLog.Listener() {
             @Override
@@ -66,30 +61,49 @@ public final class DrainAnnouncer {
     });
   }
 
-  /** See {@link DiskProbe#startProbe}. */
-  CompletableFuture<Set<Integer>> probeDisks(Supplier<List<Integer>> awaitedIds) {
-    CompletableFuture<Set<Integer>> answeredIds = diskProbe.startProbe(awaitedIds);
+  /** Completes with the voters, other than {@code excludedId}, that store a new log entry. */
+  CompletableFuture<WorkingMembers> probeMembers(int excludedId) {
+    var answeredIds = diskProbe.startProbe(() -> listResponsiveIds(excludedId));
     announceState();
-    return answeredIds;
+    return answeredIds.thenApply(ids ->
+        describeMembers(listResponsiveIds(excludedId).stream().filter(ids::contains).toList()));
   }
 
-  boolean isDraining(int id) {
-    return id == log.getLocalId() ? draining.getAsBoolean() : getAnnouncement(id).getDraining();
+  /** Returns the result of {@link #probeMembers} if no further disk turns out to hang. */
+  WorkingMembers estimateMembers(int excludedId) {
+    return describeMembers(listResponsiveIds(excludedId));
+  }
+
+  private List<Integer> listResponsiveIds(int excludedId) {
+    List<Integer> stalledIds = log.getAdministration().getStalledIds();
+    return log.getVoterIds().stream()
+        .filter(id -> id != excludedId && health.isAlive(id) && !stalledIds.contains(id))
+        .toList();
+  }
+
+  private WorkingMembers describeMembers(List<Integer> ids) {
+    WorkingMembers.Builder working = WorkingMembers.newBuilder();
+    for (int id : ids) {
+      working
+          .addEntriesBuilder()
+          .setId(id)
+          .addAllReachableIds(ids.stream().filter(peerId -> areConnected(id, peerId)).toList());
+    }
+    return working.build();
   }
 
   /** Returns false if both members have last announced that the other does not answer. */
-  boolean areConnected(int firstId, int secondId) {
+  private boolean areConnected(int firstId, int secondId) {
     return !getAnnouncement(firstId).getUnreachableIdsList().contains(secondId)
         || !getAnnouncement(secondId).getUnreachableIdsList().contains(firstId);
   }
 
-  private DrainAnnouncement getAnnouncement(int id) {
-    return announcementsById.getOrDefault(id, DrainAnnouncement.getDefaultInstance());
+  private ProbeAnnouncement getAnnouncement(int id) {
+    return announcementsById.getOrDefault(id, ProbeAnnouncement.getDefaultInstance());
   }
 
-  private DrainAnnouncement createAnnouncement() {
-    return DrainAnnouncement.newBuilder()
-        .setDraining(draining.getAsBoolean())
+  private ProbeAnnouncement createAnnouncement() {
+    return ProbeAnnouncement.newBuilder()
         .setDiskProbeId(diskProbe.getProbeId())
         .addAllAnsweredProbeIds(diskProbe.getAnsweredProbeIds())
         .addAllUnreachableIds(
@@ -97,7 +111,7 @@ public final class DrainAnnouncer {
         .build();
   }
 
-  void announceState() {
+  private void announceState() {
     announcementsById.put(log.getLocalId(), createAnnouncement());
     byte[] message = getAnnouncement(log.getLocalId()).toByteArray();
     for (Member member : log.getMembers()) {
