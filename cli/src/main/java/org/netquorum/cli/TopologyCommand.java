@@ -33,13 +33,15 @@ final class TopologyCommand extends ViewCommand<TopologyView> {
 
   @Override
   void printResponse(TopologyView view, PrintWriter output) {
-    Table table = new Table("SOURCE", "TARGET", "STATE", "DAMPED");
+    Table table = new Table("SOURCE", "TARGET", "STATE", "DAMPED", "VERIFICATION", "MTU");
     for (LinkStatus link : view.getLinksList()) {
       table.addRow(
           Table.formatPort(link.getSource(), link.getSourcePort()),
           Table.formatPort(link.getTarget(), link.getTargetPort()),
           link.getState(),
-          link.getDamped());
+          link.getDamped(),
+          link.getVerification(),
+          link.getVerifiedMtu() == 0 ? "-" : link.getVerifiedMtu());
     }
     table.print(output);
     printAge(view.getAgeMs(), view.getInventoryAgeMs(), view.getStaleSwitchesList(), output);

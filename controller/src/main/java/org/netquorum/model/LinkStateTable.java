@@ -18,10 +18,20 @@ public interface LinkStateTable {
     return getReportedState(directedLink) == LinkState.DAMPED;
   }
 
+  /** Returns whether the last reports say that the link's cable leads to another port. */
+  default boolean isMiscabled(int directedLink) {
+    return false;
+  }
+
+  /** Returns the largest of {@link ProbeResult#MTUS_BYTES} that the last reports confirm. */
+  default int getVerifiedMtuBytes(int directedLink) {
+    return ProbeResult.FULLY_VERIFIED.mtuBytes();
+  }
+
   /** Returns a counter that increases after any link changes state. */
   long getChangeCount();
 
-  /** Returns how often a link has become {@code DOWN} or {@code UNREACHABLE}. */
+  /** Returns how often a link has become {@code DOWN}, {@code SUSPECT} or {@code UNREACHABLE}. */
   default long getFailureCount() {
     return getChangeCount();
   }

@@ -15,6 +15,8 @@ public enum SwitchCondition {
   REFUSED_REQUEST,
   /** The switch lacks ports that the inventory lists. */
   MISSING_PORTS,
+  /** The probes of some ports return from other ports than the inventory names. */
+  MISCABLED_PORTS,
   /** More commands wait for the switch than it executes in a second. */
   COMMAND_BACKLOG
 }

@@ -1,6 +1,7 @@
 package org.netquorum.model;
 
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Receives what the switches owned by this controller report, on the switch thread. The observer
@@ -24,6 +25,20 @@ public interface SwitchObserver {
 
   /** Has no effect if the switch does not have {@code condition}. */
   void onConditionCleared(int switchIndex, SwitchCondition condition);
+
+  /**
+   * The observer reads the result of each link that leaves an owned switch from {@code results},
+   * whenever it reports that switch. Until this call, all links count as verified.
+   */
+  default void setProbeResults(IntFunction<ProbeResult> results) {}
+
+  /** The result of a link that leaves the switch has changed. */
+  default void onProbeResultChanged(int switchIndex) {}
+
+  /** Returns the last result that any owner has reported for the source of the link, of any age. */
+  default ProbeResult getReportedProbeResult(int directedLink) {
+    return ProbeResult.UNPREPARED;
+  }
 
   /** Returns how much later than usual the next probe of a switch should be sent. */
   default long getProbeExtensionNanos() {

@@ -16,14 +16,20 @@ record JsonLinkWriter(Inventory inventory, JsonGenerator generator) implements L
   private static final SerializedString TARGET_PORT = new SerializedString("target_port");
   private static final SerializedString STATE = new SerializedString("state");
   private static final SerializedString DAMPED = new SerializedString("damped");
+  private static final SerializedString VERIFICATION = new SerializedString("verification");
+  private static final SerializedString VERIFIED_MTU = new SerializedString("verified_mtu");
 
   @Override
-  public void writeStatus(int link, LinkStatus.State state, boolean damped) throws IOException {
+  public void writeStatus(int link, LinkStatus status) throws IOException {
     startLink(link);
     generator.writeFieldName(STATE);
-    generator.writeString(state.name());
+    generator.writeString(status.getState().name());
     generator.writeFieldName(DAMPED);
-    generator.writeBoolean(damped);
+    generator.writeBoolean(status.getDamped());
+    generator.writeFieldName(VERIFICATION);
+    generator.writeString(status.getVerification().name());
+    generator.writeFieldName(VERIFIED_MTU);
+    generator.writeNumber(status.getVerifiedMtu());
     generator.writeEndObject();
   }
 

@@ -92,8 +92,13 @@ final class FaultFinder {
 
   private void checkLink(int link) {
     Inventory inventory = view.inventory();
-    if (inventory.isLinkRemoved(link) || linkStates.getReportedState(link) == LinkState.DOWN) {
-      addFault(Reason.LINK_DOWN, inventory.getSource(link), inventory.getSourcePort(link));
+    LinkState state =
+        inventory.isLinkRemoved(link) ? LinkState.DOWN : linkStates.getReportedState(link);
+    if (state == LinkState.DOWN) {
+      Reason reason = linkStates.isMiscabled(link) ? Reason.MISCABLED : Reason.LINK_DOWN;
+      addFault(reason, inventory.getSource(link), inventory.getSourcePort(link));
+    } else if (state == LinkState.SUSPECT) {
+      addFault(Reason.LINK_SUSPECT, inventory.getSource(link), inventory.getSourcePort(link));
     } else {
       long reservedMbps = Math.max(view.record().bandwidthMbps(), bookings.getReservedMbps(link));
       checkPortSpeed(inventory.getSource(link), inventory.getSourcePort(link), reservedMbps);

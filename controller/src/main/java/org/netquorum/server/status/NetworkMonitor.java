@@ -144,6 +144,7 @@ public final class NetworkMonitor {
   private boolean hasFault(Inventory inventory, NetworkFault fault, int index) {
     return switch (fault) {
       case LINK_DOWN -> links.getState(index) == LinkState.DOWN;
+      case LINK_SUSPECT -> links.getState(index) == LinkState.SUSPECT;
       case PORT_TOO_SLOW -> isPortTooSlow(inventory, index) || isPortTooSlow(inventory, index ^ 1);
       case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.UNREACHABLE;
       case SWITCH_STALE -> getSwitchState(index) == SwitchState.STALE;
@@ -161,7 +162,7 @@ public final class NetworkMonitor {
   private boolean isUnknown(Inventory inventory, NetworkFault fault, int index) {
     return !isRemoved(inventory, fault, index)
         && switch (fault) {
-          case LINK_DOWN ->
+          case LINK_DOWN, LINK_SUSPECT ->
               links.getState(index) == LinkState.STALE
                   || links.getState(index) == LinkState.UNREACHABLE;
           case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.STALE;

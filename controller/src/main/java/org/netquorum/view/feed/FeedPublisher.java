@@ -2,12 +2,15 @@ package org.netquorum.view.feed;
 
 import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ProbeResult;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
@@ -57,6 +60,11 @@ public final class FeedPublisher implements SwitchObserver {
   /** The switches whose details may have changed since the watermark last advanced. */
   private final BitSet dirtySwitches = new BitSet();
 
+  /** The switches whose probe results have changed since their last report. */
+  private final IntOpenHashSet reprobedSwitches = new IntOpenHashSet();
+
+  private IntFunction<ProbeResult> probeResults = _ -> ProbeResult.FULLY_VERIFIED;
+
   public FeedPublisher(
       ViewClock clock,
       FeedStore store,
@@ -101,6 +109,22 @@ public final class FeedPublisher implements SwitchObserver {
       owned.overlapping = owned.demoted;
       publishReport(owned);
     }
+  }
+
+  @Override
+  public void setProbeResults(IntFunction<ProbeResult> results) {
+    probeResults = results;
+  }
+
+  @Override
+  public void onProbeResultChanged(int switchIndex) {
+    reprobedSwitches.add(switchIndex);
+    changeListener.run();
+  }
+
+  @Override
+  public ProbeResult getReportedProbeResult(int directedLink) {
+    return table.getProbeResult(directedLink);
   }
 
   @Override
@@ -227,6 +251,7 @@ public final class FeedPublisher implements SwitchObserver {
   /** Moves the watermark to the oldest verification, after excluding the switches that are late. */
   public void advanceWatermark() {
     publishDirtyDetails();
+    publishProbeResults();
     long nowNanos = clock.getNanos();
     long watermarkNanos = nowNanos - MINIMUM_AGE_NANOS;
     long exclusionAgeNanos = EXCLUSION_AGE_NANOS;
@@ -307,6 +332,19 @@ public final class FeedPublisher implements SwitchObserver {
     dirtySwitches.clear();
   }
 
+  private void publishProbeResults() {
+    if (reprobedSwitches.isEmpty()) {
+      return;
+    }
+    for (int index : reprobedSwitches.toIntArray()) {
+      OwnedSwitch owned = switches.get(index);
+      if (owned != null) {
+        publishReport(owned);
+      }
+    }
+    reprobedSwitches.clear();
+  }
+
   private void publishDetails(OwnedSwitch owned) {
     SwitchReport.Builder report =
         owned.createDetailsReport(
@@ -318,7 +356,8 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   private void publishReport(OwnedSwitch owned) {
-    store.publishReport(owned.createReport(table));
+    reprobedSwitches.remove(owned.index);
+    store.publishReport(owned.createReport(table, probeResults));
     changeListener.run();
   }
 }

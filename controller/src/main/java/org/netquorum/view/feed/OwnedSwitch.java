@@ -7,9 +7,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PortState;
+import org.netquorum.model.ProbeResult;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.view.ViewClock;
@@ -103,11 +105,15 @@ final class OwnedSwitch {
     return table.getLinks(index).length != reportedFlags.length;
   }
 
-  SwitchReport.Builder createReport(TopologyTable table) {
+  SwitchReport.Builder createReport(TopologyTable table, IntFunction<ProbeResult> probeResults) {
     Inventory inventory = table.getInventory();
     int[] links = table.getLinks(index);
     reportedFlags = ByteArrays.setLength(reportedFlags, links.length);
+    byte[] probeCodes = new byte[links.length];
+    int probeCodeCount = 0;
     for (int position = 0; position < links.length; position++) {
+      probeCodes[position] = probeResults.apply(links[position]).getCode();
+      probeCodeCount = probeCodes[position] == 0 ? probeCodeCount : position + 1;
       byte flags = getFlags(inventory.getSourcePort(links[position]));
       reportedFlags[position] = PortFlags.addFailureNumber(flags, reportedFlags[position]);
     }
@@ -115,6 +121,7 @@ final class OwnedSwitch {
         .setSwitchIndex(index)
         .setEpoch(epoch)
         .setPorts(ByteString.copyFrom(reportedFlags))
+        .setProbeResults(ByteString.copyFrom(probeCodes, 0, probeCodeCount))
         .setExcluded(excluded)
         .setUnreachable(!reachable)
         .setOverlapping(overlapping);

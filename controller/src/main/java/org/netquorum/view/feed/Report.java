@@ -27,6 +27,8 @@ public final class Report {
   public long sequence;
   public int portsOffset;
   public int portCount;
+  private int probeCodesOffset;
+  private int probeCodeCount;
   public boolean excluded;
   public boolean overlapping;
   public boolean unreachable;
@@ -36,6 +38,10 @@ public final class Report {
 
   Report(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  public byte getProbeCode(int position) {
+    return position < probeCodeCount ? bytes[probeCodesOffset + position] : 0;
   }
 
   static Report encode(SwitchReport message) {
@@ -57,7 +63,7 @@ public final class Report {
   void readField(CodedInputStream input, int tagOffset) throws IOException {
     int outerLimit = input.pushLimit(input.readUInt32());
     offset = tagOffset;
-    switchIndex = portsOffset = portCount = 0;
+    switchIndex = portsOffset = portCount = probeCodeCount = 0;
     epoch = sequence = 0;
     excluded = overlapping = unreachable = false;
     details = null;
@@ -72,6 +78,11 @@ public final class Report {
           portCount = input.readUInt32();
           portsOffset = input.getTotalBytesRead();
           input.skipRawBytes(portCount);
+        }
+        case (SwitchReport.PROBE_RESULTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
+          probeCodeCount = input.readUInt32();
+          probeCodesOffset = input.getTotalBytesRead();
+          input.skipRawBytes(probeCodeCount);
         }
         case SwitchReport.UNREACHABLE_FIELD_NUMBER << 3 -> unreachable = input.readBool();
         case (SwitchReport.DETAILS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED ->

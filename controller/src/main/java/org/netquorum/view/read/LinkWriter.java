@@ -5,7 +5,8 @@ import org.netquorum.api.LinkStatus;
 
 /** Encodes the {@code links} of one {@link ViewReply}; each call appends one element. */
 public interface LinkWriter {
-  void writeStatus(int directedLink, LinkStatus.State state, boolean damped) throws IOException;
+  /** {@code status} has all fields but the ends of the link. */
+  void writeStatus(int directedLink, LinkStatus status) throws IOException;
 
   void writeLoad(int directedLink, double loadMbps, double utilization, long transmittedBytes)
       throws IOException;

@@ -1,8 +1,6 @@
 package org.netquorum.view.read;
 
-import static com.google.protobuf.CodedOutputStream.computeBoolSize;
 import static com.google.protobuf.CodedOutputStream.computeDoubleSize;
-import static com.google.protobuf.CodedOutputStream.computeEnumSize;
 import static com.google.protobuf.CodedOutputStream.computeTagSize;
 import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
@@ -20,15 +18,9 @@ import org.netquorum.inventory.Inventory;
 /** Writes links without building messages. Both kinds of reply number their shared fields alike. */
 record ProtobufLinkWriter(Inventory inventory, CodedOutputStream output) implements LinkWriter {
   @Override
-  public void writeStatus(int link, LinkStatus.State state, boolean damped) throws IOException {
-    startLink(
-        link,
-        computeEnumSize(LinkStatus.STATE_FIELD_NUMBER, state.getNumber())
-            + (damped ? computeBoolSize(LinkStatus.DAMPED_FIELD_NUMBER, true) : 0));
-    output.writeEnum(LinkStatus.STATE_FIELD_NUMBER, state.getNumber());
-    if (damped) {
-      output.writeBool(LinkStatus.DAMPED_FIELD_NUMBER, true);
-    }
+  public void writeStatus(int link, LinkStatus status) throws IOException {
+    startLink(link, status.getSerializedSize());
+    status.writeTo(output);
   }
 
   @Override

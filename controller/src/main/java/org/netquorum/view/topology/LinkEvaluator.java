@@ -1,7 +1,7 @@
 package org.netquorum.view.topology;
 
 import java.util.Objects;
-import org.netquorum.model.LinkState;
+import org.netquorum.api.LinkStatus;
 import org.netquorum.view.ReplicatedState;
 import org.netquorum.view.ViewClock;
 import org.netquorum.view.read.SessionToken;
@@ -27,16 +27,16 @@ public final class LinkEvaluator {
   }
 
   /** Returns whether {@code read} must wait before it shows {@code linkState}. */
-  boolean needsConfirmation(int directedLink, LinkState linkState, ViewRead<?> read) {
+  boolean needsConfirmation(int directedLink, LinkStatus.State linkState, ViewRead<?> read) {
     return switch (linkState) {
-      case UP, DAMPED -> mayRepeatOutage(directedLink, read.token());
+      case UP -> mayRepeatOutage(directedLink, read.token());
       case UNREACHABLE ->
           clock.getNanos() - getUnreachableNanos(directedLink) > ViewClock.RECENT_AGE_NANOS
               && !verifier.getEpochVerification().isOverdue();
       case STALE ->
           !read.partial()
               && (table.isUnreported(directedLink) || table.isUnreported(directedLink ^ 1));
-      case DOWN -> false;
+      default -> false;
     };
   }
 

@@ -1,7 +1,6 @@
 package org.netquorum.view.topology;
 
 import java.io.IOException;
-import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.view.read.LinkWriter;
@@ -19,11 +18,6 @@ public final class TopologyChange implements ViewReply {
     this.links = links;
     this.codes = codes;
     this.otherFields = otherFields;
-  }
-
-  /** Packs what a watcher is told about a link into one byte. */
-  static byte computeCode(LinkStatus.State state, boolean damped) {
-    return (byte) (state.getNumber() << 1 | (damped ? 1 : 0));
   }
 
   /** Returns a copy whose {@code watch_elapsed_ms} is {@code elapsedMillis}. */
@@ -45,8 +39,7 @@ public final class TopologyChange implements ViewReply {
   @Override
   public void writeLinks(LinkWriter writer) throws IOException {
     for (int index = 0; index < links.length; index++) {
-      writer.writeStatus(
-          links[index], LinkStatus.State.forNumber(codes[index] >> 1), (codes[index] & 1) != 0);
+      writer.writeStatus(links[index], LinkCodes.getStatus(codes[index]));
     }
   }
 

@@ -3,7 +3,6 @@ package org.netquorum.view.topology;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 
 /**
@@ -12,8 +11,6 @@ import org.netquorum.api.TopologyView;
  */
 public final class TopologyDifference {
   private static final int MAX_LINKS_PER_MESSAGE = 20_000;
-  private static final byte REMOVED_CODE =
-      TopologyChange.computeCode(LinkStatus.State.REMOVED, false);
 
   /** The directed links that have been in the scope, in the order of their first appearance. */
   private final IntArrayList links = new IntArrayList();
@@ -70,10 +67,7 @@ public final class TopologyDifference {
 
   private byte computeCode(TopologySnapshot snapshot, int index) {
     int position = positions.getInt(index);
-    if (position < 0) {
-      return REMOVED_CODE;
-    }
-    return TopologySnapshot.computeCode(snapshot.getFlags(position));
+    return position < 0 ? LinkCodes.REMOVED_CODE : snapshot.getCode(position);
   }
 
   private void updatePositions(int[] scopeLinks) {
@@ -89,6 +83,6 @@ public final class TopologyDifference {
     positions.addAll(positionByLink.values());
     int knownCount = sentCodes.length;
     sentCodes = Arrays.copyOf(sentCodes, links.size());
-    Arrays.fill(sentCodes, knownCount, sentCodes.length, REMOVED_CODE);
+    Arrays.fill(sentCodes, knownCount, sentCodes.length, LinkCodes.REMOVED_CODE);
   }
 }

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.netquorum.model.LinkState;
+import org.netquorum.api.LinkStatus;
 import org.netquorum.model.PortState;
 import org.netquorum.view.Peers;
 import org.netquorum.view.ViewClock;
@@ -104,27 +104,28 @@ public final class TopologyReader {
     budget.chargeRead(scope);
     store.expireFeeds();
     int[] links = scope.links();
-    byte[] flags = new byte[links.length];
+    byte[] codes = new byte[links.length];
     BitSet staleSwitches = new BitSet();
     IntArrayList awaitedLinks = new IntArrayList();
     long verifiedNanos = clock.getNanos();
     boolean complete = true;
     for (int position = 0; position < links.length; position++) {
       int link = links[position];
-      flags[position] = table.getLinkFlags(link);
-      LinkState state = PortFlags.getLinkState(flags[position]);
+      int flags = table.getLinkFlags(link);
+      LinkStatus.State state = PortFlags.getViewState(flags);
       if (evaluator.needsConfirmation(link, state, read)) {
         awaitedLinks.add(link);
       }
-      if (state == LinkState.UNREACHABLE) {
+      if (state == LinkStatus.State.UNREACHABLE) {
         long unreachableNanos = evaluator.getUnreachableNanos(link);
         if (clock.isFresh(unreachableNanos)) {
           verifiedNanos = Math.min(verifiedNanos, unreachableNanos);
         } else {
-          flags[position] = PortFlags.STALE;
+          flags = PortFlags.STALE;
         }
       }
-      if (PortFlags.getLinkState(flags[position]) == LinkState.STALE) {
+      codes[position] = LinkCodes.getCode(flags);
+      if (PortFlags.getViewState(flags) == LinkStatus.State.STALE) {
         boolean sourceStale = markStaleSource(link, staleSwitches);
         markStaleSource(link ^ 1, staleSwitches);
         // A region stays readable when a partition hides the far end of its border links.
@@ -150,11 +151,11 @@ public final class TopologyReader {
           () -> retryRead(read, startTick, mayWait ? RetryMode.WAIT : RetryMode.NONE));
       return;
     }
-    long digest = TopologySnapshot.computeDigest(links, flags);
+    long digest = TopologySnapshot.computeDigest(links, codes);
     boolean isRepetition = read.token().replaceTopologyDigest(digest) == digest;
     ReplyLabel label = createLabel(read, sources, staleSwitches);
     if (complete || read.partial()) {
-      read.result().complete(new TopologySnapshot(scope, flags, label, digest, isRepetition));
+      read.result().complete(new TopologySnapshot(scope, codes, label, digest, isRepetition));
     } else {
       read.result().completeExceptionally(label.createStaleError());
     }
@@ -163,7 +164,7 @@ public final class TopologyReader {
   /** Removes links from the end until one is still awaited, and returns whether none is left. */
   private boolean removeConfirmedLinks(IntArrayList links, ViewRead<?> read) {
     while (!links.isEmpty()
-        && !evaluator.needsConfirmation(links.topInt(), table.getState(links.topInt()), read)) {
+        && !evaluator.needsConfirmation(links.topInt(), PortFlags.getViewState(table.getLinkFlags(links.topInt())), read)) {
       links.popInt();
     }
     return links.isEmpty();

@@ -5,7 +5,6 @@ import java.io.IOException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.LinkState;
 import org.netquorum.view.read.LinkWriter;
 import org.netquorum.view.read.ReplyLabel;
 import org.netquorum.view.read.ViewReply;
@@ -14,34 +13,29 @@ import org.netquorum.view.read.ViewScope;
 /** The link states of one read. Immutable; as a reply, it has the links that are not stale. */
 public final class TopologySnapshot implements ViewReply {
   private final ViewScope scope;
-  private final byte[] linkFlags;
+  private final byte[] linkCodes;
   private final ReplyLabel label;
   private final long digest;
   private final boolean isRepetition;
 
   TopologySnapshot(
-      ViewScope scope, byte[] linkFlags, ReplyLabel label, long digest, boolean isRepetition) {
+      ViewScope scope, byte[] linkCodes, ReplyLabel label, long digest, boolean isRepetition) {
     this.scope = scope;
-    this.linkFlags = linkFlags;
+    this.linkCodes = linkCodes;
     this.label = label;
     this.digest = digest;
     this.isRepetition = isRepetition;
   }
 
   /** Hashes what a reply states about each link. Link indexes are equal on all controllers. */
-  static long computeDigest(int[] links, byte[] linkFlags) {
+  static long computeDigest(int[] links, byte[] linkCodes) {
     long digest = 1;
     for (int position = 0; position < links.length; position++) {
       digest +=
           HashCommon.murmurHash3(
-              ((links[position] + 1L) << 8) | (computeCode(linkFlags[position]) & 0xff));
+              ((links[position] + 1L) << 8) | (linkCodes[position] & 0xff));
     }
     return digest;
-  }
-
-  /** Returns the code that a watch sends for a link with {@code flags}. */
-  static byte computeCode(byte flags) {
-    return TopologyChange.computeCode(convertState(flags), (flags & PortFlags.DAMPED) != 0);
   }
 
   /** Returns a hash of the links and their states. */
@@ -61,16 +55,15 @@ public final class TopologySnapshot implements ViewReply {
 
   @Override
   public int getLinkCount() {
-    return linkFlags.length;
+    return linkCodes.length;
   }
 
   @Override
   public void writeLinks(LinkWriter writer) throws IOException {
-    for (int position = 0; position < linkFlags.length; position++) {
-      byte flags = linkFlags[position];
-      if (PortFlags.getLinkState(flags) != LinkState.STALE) {
-        writer.writeStatus(
-            scope.links()[position], convertState(flags), (flags & PortFlags.DAMPED) != 0);
+    for (int position = 0; position < linkCodes.length; position++) {
+      LinkStatus status = LinkCodes.getStatus(linkCodes[position]);
+      if (status.getState() != LinkStatus.State.STALE) {
+        writer.writeStatus(scope.links()[position], status);
       }
     }
   }
@@ -103,16 +96,7 @@ public final class TopologySnapshot implements ViewReply {
     return scope.links();
   }
 
-  byte getFlags(int position) {
-    return linkFlags[position];
-  }
-
-  static LinkStatus.State convertState(byte flags) {
-    return switch (PortFlags.getLinkState(flags)) {
-      case UP, DAMPED -> LinkStatus.State.UP;
-      case DOWN -> LinkStatus.State.DOWN;
-      case UNREACHABLE -> LinkStatus.State.UNREACHABLE;
-      case STALE -> LinkStatus.State.STALE;
-    };
+  byte getCode(int position) {
+    return linkCodes[position];
   }
 }

@@ -10,10 +10,12 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.LinkStatus;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PortState;
+import org.netquorum.model.ProbeResult;
 import org.netquorum.model.SwitchState;
 import org.netquorum.view.ViewClock;
 import org.netquorum.view.feed.Feed;
@@ -26,8 +28,10 @@ import org.netquorum.view.feed.Report;
  */
 public final class TopologyTable implements LinkStateTable {
   public static final int MAX_FEED_COUNT = 4095;
-  private static final int FLAG_BITS = 4;
+  private static final int FLAG_BITS = PortFlags.BIT_COUNT;
   private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
+  private static final int FAILURE_FLAGS =
+      PortFlags.DOWN | PortFlags.UNREACHABLE | PortFlags.SUSPECT | PortFlags.BLOCKED | PortFlags.MISCABLED;
 
   /**
    * How long an excluded report has a reported state. It exceeds the time after which an owner
@@ -49,6 +53,9 @@ public final class TopologyTable implements LinkStateTable {
     private boolean unreachable;
     private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
+    /** The code of a {@link ProbeResult} for each of {@link #ports}. */
+    private byte[] probeCodes = ByteArrays.EMPTY_ARRAY;
+
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVerifiedNanos = ViewClock.NEVER;
 
@@ -57,6 +64,10 @@ public final class TopologyTable implements LinkStateTable {
 
     private Entry(Feed feed) {
       this.feed = feed;
+    }
+
+    private int getFlags(int position) {
+      return PortFlags.combine(ports[position], ProbeResult.decode(probeCodes[position]));
     }
 
     boolean isFresh() {
@@ -91,10 +102,10 @@ public final class TopologyTable implements LinkStateTable {
    * or fresh at no cost per link, which overload would multiply. An increment of {@link
    * #changeCount} publishes each change.
    */
-  private volatile char[] ends = new char[0];
+  private volatile int[] ends = new int[0];
 
   /** By switch index, in the format of {@link #ends}. */
-  private volatile char[] switchFlags = new char[0];
+  private volatile int[] switchFlags = new int[0];
 
   private final boolean[] staleBySlot = new boolean[MAX_FEED_COUNT + 1];
 
@@ -126,8 +137,31 @@ public final class TopologyTable implements LinkStateTable {
     return (getReportedLinkFlags(directedLink) & PortFlags.DAMPED) != 0;
   }
 
+  @Override
+  public boolean isMiscabled(int directedLink) {
+    return (getReportedLinkFlags(directedLink) & PortFlags.MISCABLED) != 0;
+  }
+
+  @Override
+  public int getVerifiedMtuBytes(int directedLink) {
+    return PortFlags.getMtuBytes(getReportedLinkFlags(directedLink));
+  }
+
+  /** Returns the last result that the source of the link has reported, of any age. */
+  public ProbeResult getProbeResult(int directedLink) {
+    if (directedLink >= inventory.getDirectedLinkCount()) {
+      return ProbeResult.UNPREPARED;
+    }
+    int source = inventory.getSource(directedLink);
+    Entry entry = findEntry(source);
+    int position = Arrays.binarySearch(getLinks(source), directedLink);
+    return entry == null || position >= entry.probeCodes.length
+        ? ProbeResult.UNPREPARED
+        : ProbeResult.decode(entry.probeCodes[position]);
+  }
+
   private int getReportedLinkFlags(int directedLink) {
-    char[] current = ends;
+    int[] current = ends;
     return directedLink < current.length
         ? getReportedFlags(current[directedLink]) | getReportedFlags(current[directedLink ^ 1])
         : PortFlags.STALE;
@@ -165,20 +199,21 @@ public final class TopologyTable implements LinkStateTable {
 
   /** Any thread. */
   public int getFreshLinkCount() {
-    char[] current = ends;
+    int[] current = ends;
     int count = 0;
     for (int link = 0; link < current.length; link += 2) {
       int flags = getEndFlags(current[link]) | getEndFlags(current[link + 1]);
-      LinkState state = PortFlags.getLinkState(flags);
-      count += state.isUncertain() || inventory.isLinkRemoved(link) ? 0 : 1;
+      LinkStatus.State state = PortFlags.getViewState(flags);
+      boolean isFresh = state == LinkStatus.State.UP || state == LinkStatus.State.DOWN;
+      count += isFresh && !inventory.isLinkRemoved(link) ? 1 : 0;
     }
     return count;
   }
 
-  byte getLinkFlags(int directedLink) {
-    char[] current = ends;
+  int getLinkFlags(int directedLink) {
+    int[] current = ends;
     return directedLink < current.length
-        ? (byte) (getEndFlags(current[directedLink]) | getEndFlags(current[directedLink ^ 1]))
+        ? getEndFlags(current[directedLink]) | getEndFlags(current[directedLink ^ 1])
         : PortFlags.STALE;
   }
 
@@ -193,11 +228,11 @@ public final class TopologyTable implements LinkStateTable {
 
   /** Any thread. */
   PortState getSourcePortState(int directedLink) {
-    return switch (PortFlags.getLinkState(getFlags(ends, directedLink))) {
-      case UP, DAMPED -> PortState.UP;
-      case DOWN -> PortState.DOWN;
-      case STALE, UNREACHABLE -> PortState.UNKNOWN;
-    };
+    int flags = getFlags(ends, directedLink);
+    if ((flags & (PortFlags.STALE | PortFlags.UNREACHABLE)) != 0) {
+      return PortState.UNKNOWN;
+    }
+    return (flags & PortFlags.DOWN) != 0 ? PortState.DOWN : PortState.UP;
   }
 
   /** Returns whether the source has a fresh report that precedes the addition of the link. */
@@ -210,17 +245,17 @@ public final class TopologyTable implements LinkStateTable {
     changeCount.incrementAndGet();
   }
 
-  private int getFlags(char[] elements, int index) {
+  private int getFlags(int[] elements, int index) {
     return index < elements.length ? getEndFlags(elements[index]) : PortFlags.STALE;
   }
 
-  private int getEndFlags(char end) {
+  private int getEndFlags(int end) {
     return staleBySlot[end >> FLAG_BITS] || (end & PortFlags.STALE) != 0
         ? PortFlags.STALE
         : end & FLAG_MASK;
   }
 
-  private int getReportedFlags(char end) {
+  private int getReportedFlags(int end) {
     return liveBySlot[end >> FLAG_BITS] ? end & FLAG_MASK & ~PortFlags.STALE : getEndFlags(end);
   }
 
@@ -244,7 +279,7 @@ public final class TopologyTable implements LinkStateTable {
   public void setInventory(Inventory grown) {
     int previousCount = ends.length;
     inventory = grown;
-    char[] grownEnds = padWithStale(ends, grown.getDirectedLinkCount());
+    int[] grownEnds = padWithStale(ends, grown.getDirectedLinkCount());
     ends = grownEnds;
     BitSet affectedSwitches = new BitSet();
     for (int link = previousCount; link < grownEnds.length; link++) {
@@ -258,7 +293,7 @@ public final class TopologyTable implements LinkStateTable {
     int switchIndex = report.switchIndex;
     if (switchIndex >= entries.length) {
       entries = Arrays.copyOf(entries, Math.max(switchIndex + 1, 2 * entries.length));
-      char[] grownFlags = padWithStale(switchFlags, entries.length);
+      int[] grownFlags = padWithStale(switchFlags, entries.length);
       switchFlags = grownFlags;
     }
     Entry entry = entries[switchIndex];
@@ -297,6 +332,10 @@ public final class TopologyTable implements LinkStateTable {
     }
     entry.feed = feed;
     entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
+    entry.probeCodes = new byte[report.portCount];
+    for (int position = 0; position < report.portCount; position++) {
+      entry.probeCodes[position] = report.getProbeCode(position);
+    }
     entry.unreachable = report.unreachable;
     entry.excluded = report.excluded;
     entry.excludedFresh = report.excluded && clock.isFresh(entry.excludedVerifiedNanos);
@@ -398,11 +437,13 @@ public final class TopologyTable implements LinkStateTable {
     int[] links = getLinks(report.switchIndex);
     for (int position = 0; position < report.portCount; position++) {
       byte flags = report.bytes[report.portsOffset + position];
-      if (flags != entry.ports[position]) {
+      byte probeCode = report.getProbeCode(position);
+      if (flags != entry.ports[position] || probeCode != entry.probeCodes[position]) {
         portEventCount += (flags ^ entry.ports[position]) & PortFlags.DOWN;
         entry.ports[position] = flags;
+        entry.probeCodes[position] = probeCode;
         if (position < links.length) {
-          updateEnd(links[position], entry.feed.slot, flags);
+          updateEnd(links[position], entry.feed.slot, entry.getFlags(position));
         }
       }
     }
@@ -421,26 +462,26 @@ public final class TopologyTable implements LinkStateTable {
       flags = slot << FLAG_BITS | staleFlag | (entry.unreachable ? PortFlags.UNREACHABLE : 0);
     }
     if (entry != null && switchFlags[switchIndex] != flags) {
-      switchFlags[switchIndex] = (char) flags;
+      switchFlags[switchIndex] = flags;
       changeCount.incrementAndGet();
     }
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < links.length; position++) {
-      if (position < ports.length) {
-        updateEnd(links[position], slot, (byte) (ports[position] | staleFlag));
+      if (entry != null && position < ports.length) {
+        updateEnd(links[position], slot, entry.getFlags(position) | staleFlag);
       } else {
         updateEnd(links[position], 0, PortFlags.STALE);
       }
     }
   }
 
-  private void updateEnd(int link, int slot, byte flags) {
-    char[] current = ends;
-    char previous = current[link];
-    char end = (char) (slot << FLAG_BITS | (flags & FLAG_MASK));
+  private void updateEnd(int link, int slot, int flags) {
+    int[] current = ends;
+    int previous = current[link];
+    int end = slot << FLAG_BITS | flags;
     if (end != previous) {
       current[link] = end;
-      if ((end & ~previous & (PortFlags.DOWN | PortFlags.UNREACHABLE)) != 0) {
+      if ((end & ~previous & FAILURE_FLAGS) != 0) {
         recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
         failureCount.incrementAndGet();
       }
@@ -448,9 +489,9 @@ public final class TopologyTable implements LinkStateTable {
     }
   }
 
-  private static char[] padWithStale(char[] elements, int length) {
-    char[] padded = Arrays.copyOf(elements, length);
-    Arrays.fill(padded, elements.length, length, (char) PortFlags.STALE);
+  private static int[] padWithStale(int[] elements, int length) {
+    int[] padded = Arrays.copyOf(elements, length);
+    Arrays.fill(padded, elements.length, length, PortFlags.STALE);
     return padded;
   }
 

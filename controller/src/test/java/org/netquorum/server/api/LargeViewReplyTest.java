@@ -64,7 +64,7 @@ class LargeViewReplyTest {
     @Override
     public void writeLinks(LinkWriter writer) throws IOException {
       for (int count = 0; count < linkCount; count++) {
-        writer.writeStatus(0, LinkStatus.State.UP, false);
+        writer.writeStatus(0, LinkStatus.newBuilder().setState(LinkStatus.State.UP).build());
       }
     }
 
