@@ -58,7 +58,13 @@ final class TopologyChangeBuffer {
       changedLinks.clear();
     }
     for (LinkStatus link : message.getLinksList()) {
-      LinkStatus key = link.toBuilder().clearState().clearDamped().build();
+      LinkStatus key =
+          link.toBuilder()
+              .clearState()
+              .clearDamped()
+              .clearVerification()
+              .clearVerifiedMtu()
+              .build();
       changedLinks.remove(key);
       changedLinks.put(key, link);
     }

@@ -6,8 +6,8 @@ public enum LinkState {
   STALE,
   UP,
   /**
-   * An end freshly reports that the link has no carrier, is miscabled, or has returned no probe since
-   * it lost its carrier. Only this state can take an installed path down.
+   * An end freshly reports that the link has no carrier, is miscabled, or has returned no probe
+   * since it lost its carrier. Only this state can take an installed path down.
    */
   DOWN,
   /** Up, but it flapped recently, so a new path uses it only if there is no other path. */
@@ -16,7 +16,9 @@ public enum LinkState {
   UNREACHABLE,
   /** It has a carrier, and awaits the return of a probe. It gets no new path and loses none. */
   UNVERIFIED,
-  /** It has a carrier, but loses its probes. It gets no new path, and paths leave it if they can. */
+  /**
+   * It has a carrier, but loses its probes. It gets no new path, and paths leave it if they can.
+   */
   SUSPECT;
 
   /** Returns whether the link may be up although it is unusable, so it justifies no refusal. */

@@ -88,7 +88,14 @@ class ViewEncodingTest {
       if (otherFields instanceof LoadView) {
         writer.writeLoad(0, 12.5, 0.0125, -1);
       } else {
-        writer.writeStatus(0, LinkStatus.newBuilder().setState(LinkStatus.State.UP).setDamped(true).setVerification(LinkStatus.Verification.VERIFIED).setVerifiedMtu(1512).build());
+        writer.writeStatus(
+            0,
+            LinkStatus.newBuilder()
+                .setState(LinkStatus.State.UP)
+                .setDamped(true)
+                .setVerification(LinkStatus.Verification.VERIFIED)
+                .setVerifiedMtu(1512)
+                .build());
         writer.writeStatus(0, LinkStatus.newBuilder().setState(LinkStatus.State.DOWN).build());
       }
       ageMillis += encodingMillis;
@@ -171,8 +178,16 @@ class ViewEncodingTest {
             .setTargetPort(0xffff_ff00);
     TopologyView expected =
         topologyFields.toBuilder()
-            .addLinks(link.setState(LinkStatus.State.UP).setDamped(true).setVerification(LinkStatus.Verification.VERIFIED).setVerifiedMtu(1512))
-            .addLinks(link.setState(LinkStatus.State.DOWN).setDamped(false).clearVerification().clearVerifiedMtu())
+            .addLinks(
+                link.setState(LinkStatus.State.UP)
+                    .setDamped(true)
+                    .setVerification(LinkStatus.Verification.VERIFIED)
+                    .setVerifiedMtu(1512))
+            .addLinks(
+                link.setState(LinkStatus.State.DOWN)
+                    .setDamped(false)
+                    .clearVerification()
+                    .clearVerifiedMtu())
             .setAgeMs(125)
             .setInventoryAgeMs(1125)
             .build();

@@ -79,7 +79,8 @@ public final class Report {
           portsOffset = input.getTotalBytesRead();
           input.skipRawBytes(portCount);
         }
-        case (SwitchReport.PROBE_RESULTS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
+        case (SwitchReport.PROBE_RESULTS_FIELD_NUMBER << 3)
+                | WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
           probeCodeCount = input.readUInt32();
           probeCodesOffset = input.getTotalBytesRead();
           input.skipRawBytes(probeCodeCount);

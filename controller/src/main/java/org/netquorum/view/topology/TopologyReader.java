@@ -164,7 +164,8 @@ public final class TopologyReader {
   /** Removes links from the end until one is still awaited, and returns whether none is left. */
   private boolean removeConfirmedLinks(IntArrayList links, ViewRead<?> read) {
     while (!links.isEmpty()
-        && !evaluator.needsConfirmation(links.topInt(), PortFlags.getViewState(table.getLinkFlags(links.topInt())), read)) {
+        && !evaluator.needsConfirmation(
+            links.topInt(), PortFlags.getViewState(table.getLinkFlags(links.topInt())), read)) {
       links.popInt();
     }
     return links.isEmpty();

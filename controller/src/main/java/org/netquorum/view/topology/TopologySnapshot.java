@@ -32,8 +32,7 @@ public final class TopologySnapshot implements ViewReply {
     long digest = 1;
     for (int position = 0; position < links.length; position++) {
       digest +=
-          HashCommon.murmurHash3(
-              ((links[position] + 1L) << 8) | (linkCodes[position] & 0xff));
+          HashCommon.murmurHash3(((links[position] + 1L) << 8) | (linkCodes[position] & 0xff));
     }
     return digest;
   }

@@ -31,7 +31,11 @@ public final class TopologyTable implements LinkStateTable {
   private static final int FLAG_BITS = PortFlags.BIT_COUNT;
   private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
   private static final int FAILURE_FLAGS =
-      PortFlags.DOWN | PortFlags.UNREACHABLE | PortFlags.SUSPECT | PortFlags.BLOCKED | PortFlags.MISCABLED;
+      PortFlags.DOWN
+          | PortFlags.UNREACHABLE
+          | PortFlags.SUSPECT
+          | PortFlags.BLOCKED
+          | PortFlags.MISCABLED;
 
   /**
    * How long an excluded report has a reported state. It exceeds the time after which an owner
