@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -139,7 +140,7 @@ final class OwnedSwitch {
       }
     }
     SwitchReport.Details details = SwitchDetails.encode(ports.values(), conditions);
-    if (details.equals(reportedDetails)) {
+    if (Objects.equals(details, reportedDetails)) {
       return null;
     }
     reportedDetails = details;
