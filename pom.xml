@@ -9,6 +9,7 @@
   <modules>
     <module>api</module>
     <module>client</module>
+    <module>switchmodel</module>
     <module>controller</module>
     <module>topologyfile</module>
     <module>emulator</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>org.netquorum</groupId>
+      <artifactId>netquorum-switchmodel</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.netquorum</groupId>
       <artifactId>netquorum-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.history.HistoryFile;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.Partitions;
@@ -260,6 +261,9 @@ public final class BenchRun {
         }
         monitor.finish();
         extras.put("restoration", restorations.finish());
+        EmulatorStatus switches = emulators.getStatus();
+        extras.put("rule_count", switches.getRuleCount());
+        extras.put("static_rule_count", switches.getStaticRuleCount());
         if (!failedElements.isEmpty()) {
           failedElements.forEach(failure -> networkEvents.setElementUp(failure, true));
           networkEvents.awaitChanges();

@@ -34,6 +34,12 @@ public final class ReportSummary {
             .formatted(
                 report.path("longest_write_gap_ms").asDouble(),
                 report.path("committed_ids").size()));
+    if (report.has("rule_count")) {
+      text.append(
+          "  %,d rules and %,d static rules%n"
+              .formatted(
+                  report.path("rule_count").asLong(), report.path("static_rule_count").asLong()));
+    }
     if (report.path("restoration").has("affected_count")) {
       text.append("  restoration %s%n".formatted(report.path("restoration")));
     }

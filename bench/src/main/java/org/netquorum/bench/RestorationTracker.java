@@ -15,11 +15,12 @@ import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.Trace;
+import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.history.NetworkIndex;
 
 /**
- * Measures the time from a failure to the moment at which an affected reservation's ingress rule
- * leads to a working path. Both times are the emulators'.
+ * Measures the time from a failure to the moment at which the flow cache of an affected
+ * reservation's ingress switch forwards on a working path. Both times are the emulators'.
  *
  * <p>The {@code on} methods are thread-safe; the others run on one thread at a time.
  */
@@ -172,10 +173,16 @@ final class RestorationTracker {
       Outage outage = candidates.get(index);
       Trace trace = traces.get(index);
       long failureMicros = outage.failure.timeMicros();
-      outage.tracedMicros = getIngressMicros(outage);
+      TraceHop ingress = trace.getHops(0);
+      // A trace of an older rule leaves the outage a candidate until the cache has the new one.
+      outage.tracedMicros = Math.max(outage.tracedMicros, ingress.getRuleTimeUs());
       if (trace.getOutcome() != Trace.Outcome.DELIVERED) {
         continue;
       }
+      long restoredMicros =
+          Math.max(
+              ingress.getCacheTimeUs(),
+              trace.getHopsList().stream().mapToLong(TraceHop::getRuleTimeUs).max().orElseThrow());
       outages.remove(outage.route.id());
       reservations.updatePath(
           outage.route.id(),
@@ -184,16 +191,15 @@ final class RestorationTracker {
               .mapToInt(hop -> network.findDirection(hop.getSwitch(), hop.getOutPort()))
               .toArray());
       long repair = repairMicros.get(outage.failure.element());
-      if (outage.tracedMicros <= failureMicros
-          || (repair > failureMicros && repair < outage.tracedMicros)) {
+      if (restoredMicros <= failureMicros || (repair > failureMicros && repair < restoredMicros)) {
         incrementCount("repaired_first_count");
       } else {
         incrementCount("restored_count");
         measurements.recordSample(
             Statistics.Metric.RESTORE,
             failureMicros,
-            outage.tracedMicros,
-            outage.tracedMicros - failureMicros);
+            restoredMicros,
+            restoredMicros - failureMicros);
       }
     }
   }

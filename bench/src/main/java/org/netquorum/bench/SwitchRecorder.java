@@ -156,7 +156,7 @@ final class SwitchRecorder {
     long endMicros = MicrosClock.getMicros();
     List<Route> lost = new ArrayList<>();
     for (int index = 0; index < routes.size(); index++) {
-      if (recordLost || traces.get(index).getOutcome() != Trace.Outcome.NO_RULE) {
+      if (recordLost || convertOutcome(traces.get(index)) != PacketTrace.Outcome.NO_RULE) {
         PacketTrace.Builder trace =
             toPacketTrace(network, routes.get(index).id(), traces.get(index));
         history.append(startMicros, endMicros, Entry.newBuilder().setPacketTrace(trace));
@@ -167,15 +167,21 @@ final class SwitchRecorder {
     return lost;
   }
 
+  private static PacketTrace.Outcome convertOutcome(Trace trace) {
+    return switch (trace.getOutcome()) {
+      case DELIVERED -> PacketTrace.Outcome.DELIVERED;
+      case LOOP -> PacketTrace.Outcome.LOOP;
+      case LINK_DOWN, SWITCH_DOWN, LOST_ON_LINK -> PacketTrace.Outcome.FAILED_ELEMENT;
+      default -> PacketTrace.Outcome.NO_RULE;
+    };
+  }
+
   static PacketTrace.Builder toPacketTrace(NetworkIndex network, String id, Trace trace) {
-    PacketTrace.Outcome outcome =
-        switch (trace.getOutcome()) {
-          case DELIVERED -> PacketTrace.Outcome.DELIVERED;
-          case LOOP -> PacketTrace.Outcome.LOOP;
-          case LINK_DOWN, SWITCH_DOWN -> PacketTrace.Outcome.FAILED_ELEMENT;
-          default -> PacketTrace.Outcome.NO_RULE;
-        };
-    PacketTrace.Builder result = PacketTrace.newBuilder().setId(id).setOutcome(outcome);
+    PacketTrace.Builder result =
+        PacketTrace.newBuilder()
+            .setId(id)
+            .setOutcome(convertOutcome(trace))
+            .setIngressCachedUs(trace.getHops(0).getCacheTimeUs());
     for (TraceHop hop : trace.getHopsList()) {
       result
           .addSwitches(network.findSwitch(hop.getSwitch()))

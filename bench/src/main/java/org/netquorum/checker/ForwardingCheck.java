@@ -13,7 +13,10 @@ import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.PacketTrace;
 import org.netquorum.history.wire.ReservationValue;
 
-/** Traced packets never loop or vanish on healthy links, and valid rules are never rewritten. */
+/**
+ * Traced packets never loop or vanish on healthy links, valid rules are never rewritten, and no
+ * reply says INSTALLED before the flow cache forwards by the ingress rule.
+ */
 final class ForwardingCheck {
   /** The time that a restarted switch is allowed for reconnection and reconciliation. */
   private static final long RECONCILIATION_MICROS = 10_000_000;
@@ -23,6 +26,8 @@ final class ForwardingCheck {
   private final Finding loops = new Finding("F1 no loop", "packet traces");
   private final Finding blackHoles =
       new Finding("F1 no black hole", "traces of installed reservations");
+  private final Finding confirmations =
+      new Finding("F1 no early confirmation", "ingress rules of installed reservations");
   private final Finding stability =
       new Finding("F3 no valid rule removed", "rules of unchanged reservations");
 
@@ -42,7 +47,7 @@ final class ForwardingCheck {
   static List<Finding> check(History history, Outages outages) {
     ForwardingCheck check = new ForwardingCheck(history, outages);
     history.getEntries(Entry.EventCase.PACKET_TRACE).forEach(check::checkTrace);
-    return List.of(check.loops, check.blackHoles, check.stability);
+    return List.of(check.loops, check.blackHoles, check.confirmations, check.stability);
   }
 
   /** Returns when the first rule with a queue was written, if the history has a rule of 0.1.0. */
@@ -104,6 +109,7 @@ final class ForwardingCheck {
     }
     if (unchanged) {
       checkRuleTimes(entry, installed);
+      checkCacheTime(entry, installed);
     }
   }
 
@@ -143,6 +149,27 @@ final class ForwardingCheck {
         && !outages.mayHaveRestarted(
             lastSwitch, entry.getStartUs() - RECONCILIATION_MICROS, entry.getEndUs())) {
       blackHoles.addViolation("%s matches no rule at its last switch", formatTrace(entry));
+    }
+  }
+
+  /** {@link #checkRuleTimes} judges an ingress rule that was written after the reply. */
+  private void checkCacheTime(Entry entry, Entry installed) {
+    PacketTrace trace = entry.getPacketTrace();
+    if (trace.getIngressCachedUs() == 0
+        || trace.getRuleWrittenUs(0) > installed.getEndUs()
+        || outages.mayHaveRestarted(
+            trace.getSwitches(0),
+            installed.getStartUs() - RECONCILIATION_MICROS,
+            entry.getEndUs())) {
+      return;
+    }
+    confirmations.addEvidence(1);
+    if (trace.getIngressCachedUs() > installed.getEndUs()) {
+      confirmations.addViolation(
+          "%s: the flow cache took the ingress rule %d us after revision %d was reported as installed",
+          formatTrace(entry),
+          trace.getIngressCachedUs() - installed.getEndUs(),
+          Replies.getRevision(installed));
     }
   }
 

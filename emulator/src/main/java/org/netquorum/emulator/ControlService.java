@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.netquorum.emulator.wire.CableChange;
 import org.netquorum.emulator.wire.DumpPage;
 import org.netquorum.emulator.wire.DumpRequest;
 import org.netquorum.emulator.wire.Empty;
@@ -17,6 +18,7 @@ import org.netquorum.emulator.wire.EventRequest;
 import org.netquorum.emulator.wire.FailureBatch;
 import org.netquorum.emulator.wire.FailureResult;
 import org.netquorum.emulator.wire.FlapStorm;
+import org.netquorum.emulator.wire.FrameBatch;
 import org.netquorum.emulator.wire.PacketBatch;
 import org.netquorum.emulator.wire.RuleLimit;
 import org.netquorum.emulator.wire.SwitchChange;
@@ -63,9 +65,7 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
             TraceBatch.newBuilder()
                 .addAllTraces(
                     request.getPacketsList().stream()
-                        .map(packet ->
-                            PacketTracer.tracePacket(
-                                network, packet, EventRecorder.getTimeMicros()))
+                        .map(packet -> PacketTracer.tracePacket(network, packet))
                         .toList())
                 .build());
   }
@@ -100,6 +100,16 @@ final class ControlService extends EmulatorServiceGrpc.EmulatorServiceImplBase {
                 .getHostedSwitch(
                     NetworkLayout.resolveSwitch(network.inventory, request.getSwitch()))
                 .applyChange(request));
+  }
+
+  @Override
+  public void changeCable(CableChange request, StreamObserver<Empty> observer) {
+    runCommand(observer, () -> network.cables.applyChange(request));
+  }
+
+  @Override
+  public void deliverFrames(FrameBatch request, StreamObserver<Empty> observer) {
+    runCommand(observer, () -> request.getFramesList().forEach(network.cables::receiveFrame));
   }
 
   @Override

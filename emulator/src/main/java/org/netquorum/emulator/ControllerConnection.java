@@ -10,6 +10,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.switchmodel.AsyncMasks;
+import org.netquorum.switchmodel.ErrorCode;
+import org.netquorum.switchmodel.MultipartReply;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.TableQueries;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +38,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   private final Channel channel;
   private boolean established;
-  private int masterPortReasons = -1;
-  private int slavePortReasons = -1;
+  private final AsyncMasks asyncMasks = new AsyncMasks();
   private boolean closed;
   private long closeNanos;
   private long lastReadNanos = System.nanoTime();
@@ -152,24 +156,17 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   /** Queues a PORT_STATUS until the next {@link #flush}, unless {@code reason} is masked. */
   void writePortStatus(int reason, int port) {
-    int enabledReasons = role == OpenFlow.ROLE_SLAVE ? slavePortReasons : masterPortReasons;
-    if ((enabledReasons & (1 << reason)) != 0) {
-      MultipartReply.writePort(
+    if (asyncMasks.allowsMessage(OpenFlow.PORT_STATUS, reason, role == OpenFlow.ROLE_SLAVE)) {
+      PortQueries.writePort(
           startMessage(OpenFlow.PORT_STATUS, 80, 0).writeLong((long) reason << 56), device, port);
     }
   }
 
-  /** Queues a FLOW_REMOVED with the reason DELETE until the next {@link #flush}. */
-  void writeFlowRemoved(FlowRule rule, long timeMicros) {
-    int offset = getOutput().writerIndex();
-    ByteBuf message =
-        startMessage(OpenFlow.FLOW_REMOVED, 0, 0)
-            .writeLong(rule.cookie)
-            .writeShort(rule.priority)
-            .writeShort(2 << 8);
-    OpenFlow.writeDuration(message, rule.getAgeNanos(timeMicros));
-    rule.match.encode(message.writeZero(20));
-    OpenFlow.finishMessage(message, offset);
+  /** Queues a message until the next {@link #flush}, unless {@code reason} is masked. */
+  void writeAsyncMessage(int type, int reason, ByteBuf message) {
+    if (asyncMasks.allowsMessage(type, reason, role == OpenFlow.ROLE_SLAVE)) {
+      getOutput().writeBytes(message, 0, message.writerIndex());
+    }
   }
 
   void flush() {
@@ -205,7 +202,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
 
   /** Returns whether a message may execute now; if not, schedules the deferred requests. */
   private boolean acquirePermit(int type) {
-    long delayNanos = isCommand(type) ? device.acquireChangePermit() : 0;
+    long delayNanos = OpenFlow.isTableChange(type) ? device.acquireChangePermit() : 0;
     if (delayNanos > 0) {
       channel
           .eventLoop()
@@ -242,7 +239,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
       handshake.complete(true);
       device.connections.add(this);
     } else {
-      writeError(ErrorCode.HELLO_INCOMPATIBLE, input, offset, length);
+      OpenFlow.writeError(getOutput(), ErrorCode.HELLO_INCOMPATIBLE, input.slice(offset, length));
       close();
     }
   }
@@ -252,28 +249,19 @@ final class ControllerConnection extends ByteToMessageDecoder {
     int outputOffset = output == null ? 0 : output.writerIndex();
     try {
       ErrorCode.BAD_VERSION.require(input.getByte(offset) == OpenFlow.VERSION);
-      if (isCommand(type)) {
-        executeCommand(type, input, offset, length);
+      if (OpenFlow.isTableChange(type) || type == OpenFlow.PACKET_OUT) {
+        ErrorCode.IS_SLAVE.require(role != OpenFlow.ROLE_SLAVE);
+        device.executeCommand(this, input.slice(offset, length));
       } else {
         answerRequest(type, input, offset, length);
       }
     } catch (ErrorCode.RejectedException exception) {
-      if (isCommand(type)) {
+      if (OpenFlow.isTableChange(type)) {
         device.network.recorder.countRejectedCommand();
       }
       getOutput().writerIndex(outputOffset);
-      writeError(exception.error, input, offset, length);
+      OpenFlow.writeError(getOutput(), exception.error, input.slice(offset, length));
     }
-  }
-
-  private void executeCommand(int type, ByteBuf input, int offset, int length) {
-    ErrorCode.IS_SLAVE.require(role != OpenFlow.ROLE_SLAVE);
-    if (type == OpenFlow.FLOW_MOD) {
-      TableCommands.applyFlowMod(this, input, offset, length, EventRecorder.getTimeMicros());
-    } else {
-      TableCommands.applyMeterMod(this, input, offset, length, EventRecorder.getTimeMicros());
-    }
-    device.network.recorder.countAcceptedCommand();
   }
 
   private void answerRequest(int type, ByteBuf input, int offset, int length) {
@@ -288,8 +276,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
           startMessage(OpenFlow.BARRIER_REPLY, 8, xid);
         }
       }
-      case OpenFlow.MULTIPART_REQUEST ->
-          MultipartReply.writeReply(device, input, offset, length, getOutput());
+      case OpenFlow.MULTIPART_REQUEST -> answerMultipart(input.slice(offset, length));
       case OpenFlow.ROLE_REQUEST -> {
         ErrorCode.BAD_LENGTH.require(length == 24);
         device.requestRole(this, input.getInt(offset + 8), input.getLong(offset + 16));
@@ -298,20 +285,15 @@ final class ControllerConnection extends ByteToMessageDecoder {
             .writeInt(0)
             .writeLong(device.getGeneration());
       }
-      // No buffers, one table, and the capabilities FLOW_STATS and PORT_STATS.
+      // No buffers, 254 tables, and the capabilities FLOW_STATS and PORT_STATS.
       case OpenFlow.FEATURES_REQUEST ->
           startMessage(OpenFlow.FEATURES_REPLY, 32, xid)
               .writeLong(device.datapathId)
               .writeInt(0)
-              .writeInt(1 << 24)
+              .writeInt(OpenFlow.TABLE_COUNT << 24)
               .writeInt(5)
               .writeInt(0);
-      // Only the port status masks have an effect.
-      case OpenFlow.SET_ASYNC -> {
-        ErrorCode.BAD_LENGTH.require(length == 32);
-        masterPortReasons = input.getInt(offset + 16);
-        slavePortReasons = input.getInt(offset + 20);
-      }
+      case OpenFlow.SET_ASYNC -> asyncMasks.applySetAsync(input.slice(offset, length));
       case OpenFlow.GET_CONFIG_REQUEST ->
           startMessage(OpenFlow.GET_CONFIG_REPLY, 12, xid).writeInt(0);
       case OpenFlow.HELLO, OpenFlow.ERROR, OpenFlow.ECHO_REPLY, OpenFlow.SET_CONFIG -> {}
@@ -321,16 +303,15 @@ final class ControllerConnection extends ByteToMessageDecoder {
     }
   }
 
-  private static boolean isCommand(int type) {
-    return type == OpenFlow.FLOW_MOD || type == OpenFlow.METER_MOD;
-  }
-
-  private void writeError(ErrorCode error, ByteBuf input, int offset, int length) {
-    int copiedLength = Math.min(length, 64);
-    startMessage(OpenFlow.ERROR, 12 + copiedLength, input.getInt(offset + 4))
-        .writeShort(error.type)
-        .writeShort(error.code)
-        .writeBytes(input, offset, copiedLength);
+  private void answerMultipart(ByteBuf request) {
+    MultipartReply reply = new MultipartReply(request, getOutput());
+    switch (reply.type) {
+      case MultipartReply.PORT_DESCRIPTION -> PortQueries.writePorts(device, reply);
+      case MultipartReply.PORT_STATISTICS ->
+          PortQueries.writePortStatistics(device, MultipartReply.readSelector(request), reply);
+      default -> TableQueries.writeEntries(device.model, request, reply);
+    }
+    reply.finish();
   }
 
   private ByteBuf startMessage(int type, int length, int xid) {

@@ -10,6 +10,7 @@ import org.netquorum.emulator.wire.DumpPage;
 import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Failure;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.OpenFlow;
 
 /**
  * The switches of one process, and the failures that affect their ports. One event loop owns all
@@ -23,6 +24,8 @@ final class EmulatedNetwork {
   final List<EmulatedSwitch> hostedSwitches = new ArrayList<>();
   final EventRecorder recorder = new EventRecorder();
   final TrafficModel traffic;
+  final EmulatedCables cables;
+  final NetworkRuntime runtime;
 
   private final @Nullable EmulatedSwitch[] switchesByIndex;
   private final BitSet failedSwitches = new BitSet();
@@ -35,7 +38,13 @@ final class EmulatedNetwork {
   private final List<ControllerConnection> unflushedConnections = new ArrayList<>();
   private long changeIntervalNanos;
 
-  EmulatedNetwork(Inventory inventory, IntPredicate isHosted, List<String> controllerIds) {
+  EmulatedNetwork(
+      Inventory inventory,
+      IntPredicate isHosted,
+      List<String> controllerIds,
+      NetworkRuntime runtime) {
+    this.runtime = runtime;
+    cables = new EmulatedCables(this, inventory);
     this.inventory = inventory;
     this.controllerIds = controllerIds;
     traffic = new TrafficModel(this, inventory);
@@ -132,8 +141,10 @@ final class EmulatedNetwork {
           .setMasteredSwitchCount(
               status.getMasteredSwitchCount() + (device.findMaster() == null ? 0 : 1))
           .setConnectionCount(status.getConnectionCount() + device.connections.size())
-          .setRuleCount(status.getRuleCount() + device.table.getRuleCount())
-          .setMeterCount(status.getMeterCount() + device.meters.size());
+          .setRuleCount(
+              status.getRuleCount() + device.model.getRuleCount() - device.getStaticRuleCount())
+          .setStaticRuleCount(status.getStaticRuleCount() + device.getStaticRuleCount())
+          .setMeterCount(status.getMeterCount() + device.model.getMeterCount());
     }
     return status.build();
   }
@@ -146,7 +157,7 @@ final class EmulatedNetwork {
         index < hostedSwitches.size() && ruleCount < DUMP_PAGE_RULE_COUNT;
         index++) {
       page.addSwitches(hostedSwitches.get(index).dumpTables());
-      ruleCount += hostedSwitches.get(index).table.getRuleCount();
+      ruleCount += hostedSwitches.get(index).model.getRuleCount();
     }
     return page.setNextOffset(index < hostedSwitches.size() ? index : 0).build();
   }
@@ -181,7 +192,7 @@ final class EmulatedNetwork {
       return;
     }
     downPorts.set(link, !up);
-    traffic.markPortChange(link);
+    traffic.markPortChange(device, link);
     recorder.recordPort(device, inventory.getSourcePort(link), up, timeMicros);
     writePortStatus(device, OpenFlow.PORT_REASON_MODIFY, inventory.getSourcePort(link));
   }

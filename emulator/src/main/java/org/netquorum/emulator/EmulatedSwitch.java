@@ -1,8 +1,9 @@
 package org.netquorum.emulator;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.Ranges;
 import org.netquorum.emulator.wire.Event;
@@ -10,21 +11,29 @@ import org.netquorum.emulator.wire.ForeignRule;
 import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.ErrorCode;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.FlowMatch;
+import org.netquorum.switchmodel.FlowRule;
+import org.netquorum.switchmodel.Meter;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.SwitchHost;
+import org.netquorum.switchmodel.SwitchModel;
 
 /** The state of one switch: tables, connections and roles. */
-final class EmulatedSwitch {
+final class EmulatedSwitch implements SwitchHost {
   private static final long FOREIGN_COOKIE = 0;
+  private static final int MAX_EXTRA_FLOW_COUNT = 1_000_000;
 
   final EmulatedNetwork network;
   final int index;
   final SwitchPorts ports;
-  final FlowCache cache = new FlowCache();
-  final Int2ObjectOpenHashMap<Meter> meters = new Int2ObjectOpenHashMap<>(0);
+  final SwitchModel model = new SwitchModel(this);
 
   /** The connections that have completed the HELLO exchange. */
   final List<ControllerConnection> connections = new ArrayList<>(3);
-
-  FlowTable table = new FlowTable();
 
   /** The sender of the last command, or null if a role request has followed it. */
   @Nullable ControllerConnection lastWriter;
@@ -34,12 +43,15 @@ final class EmulatedSwitch {
 
   // The configuration, which survives a restart.
   long datapathId;
-  long tableLimit = Long.MAX_VALUE;
-  boolean isOpenVSwitch = true;
 
   /** The number of future barrier requests that get no reply. */
   long withheldBarrierCount;
 
+  /** The sender of the command that is executing, and whether that has changed a rule. */
+  private @Nullable ControllerConnection writer;
+
+  private boolean hasChangedRule;
+  private int staticRuleCount;
   private boolean hasGeneration;
   private long generation = -1;
   private long nextChangeNanos = System.nanoTime();
@@ -53,29 +65,42 @@ final class EmulatedSwitch {
 
   /** Applies a change that an operator or a fault makes, outside OpenFlow. */
   void applyChange(SwitchChange change) {
-    long timeMicros = EventRecorder.getTimeMicros();
     switch (change.getChangeCase()) {
       case ACCESS_PORT_UP -> ports.setAccessPortUp(change.getPort(), change.getAccessPortUp());
       case ADD_ACCESS_PORT -> ports.addAccessPort(change.getPort());
       case REMOVE_ACCESS_PORT -> ports.removeAccessPort(change.getPort());
       case PORT_SPEED_MBPS ->
           ports.setSpeed(change.getPort(), Integer.toUnsignedLong(change.getPortSpeedMbps()));
-      case TABLE_LIMIT -> tableLimit = Integer.toUnsignedLong(change.getTableLimit());
+      case TABLE_LIMIT -> model.setMaxRuleCount(Integer.toUnsignedLong(change.getTableLimit()));
+      case METER_LIMIT -> {
+        Ranges.requireRange("meter_limit", change.getMeterLimit(), 0, Integer.MAX_VALUE);
+        model.setMaxMeterCount(change.getMeterLimit());
+      }
+      case EXTRA_FLOW_COUNT -> {
+        Ranges.requireRange(
+            "extra_flow_count", change.getExtraFlowCount(), 0, MAX_EXTRA_FLOW_COUNT);
+        model.setExtraFlowCount(change.getExtraFlowCount());
+      }
       case WITHHELD_BARRIER_COUNT ->
           withheldBarrierCount = Integer.toUnsignedLong(change.getWithheldBarrierCount());
       case DATAPATH_ID -> {
         datapathId = change.getDatapathId();
         closeConnections();
       }
-      case OPEN_VSWITCH -> {
-        isOpenVSwitch = change.getOpenVswitch();
+      case OPEN_VSWITCH_VERSION -> {
+        String version = change.getOpenVswitchVersion();
+        if (!version.matches("[ -~]{0,255}")) {
+          throw new IllegalArgumentException(
+              "open_vswitch_version must be at most 255 printable ASCII characters");
+        }
+        model.setOpenVSwitchVersion(version.isEmpty() ? null : version);
         closeConnections();
       }
-      case ADD_FOREIGN_RULE -> addForeignRule(change.getAddForeignRule(), timeMicros);
+      case ADD_FOREIGN_RULE -> addForeignRule(change.getAddForeignRule());
       case DELETE_FOREIGN_RULES ->
-          table
-              .selectRules(rule -> rule.cookie == FOREIGN_COOKIE)
-              .forEach(rule -> removeRule(rule, timeMicros));
+          model.listRules().stream()
+              .filter(rule -> rule.cookie == FOREIGN_COOKIE)
+              .forEach(model::deleteRule);
       case CHANGE_NOT_SET -> throw new IllegalArgumentException("change is required");
     }
   }
@@ -135,38 +160,108 @@ final class EmulatedSwitch {
     return 0;
   }
 
-  /** Adds a rule whose meter exists. It replaces the rule with the same match and priority. */
-  void addRule(FlowRule rule) {
-    FlowRule previous = table.findRule(rule.match, rule.priority);
-    if (previous == null) {
-      ErrorCode.TABLE_FULL.require(table.getRuleCount() < tableLimit);
-    } else {
-      removeRule(previous, rule.timeMicros);
+  /** Executes a table change or a PACKET_OUT, and records its effects. */
+  void executeCommand(ControllerConnection connection, ByteBuf message) {
+    writer = connection;
+    hasChangedRule = false;
+    try {
+      model.executeCommand(message);
+    } finally {
+      writer = null;
     }
-    table.addRule(rule);
-    if (rule.actions.meterId() != 0) {
-      meters.get(rule.actions.meterId()).rules.add(rule);
+    int type = message.getUnsignedByte(1);
+    if (type == OpenFlow.METER_MOD) {
+      network.recorder.recordCommand(Event.Type.METER_CHANGED, connection, null);
+    } else if (type == OpenFlow.FLOW_MOD && !hasChangedRule) {
+      boolean deletes = message.getUnsignedByte(25) >= OpenFlow.FLOW_DELETE;
+      network.recorder.recordCommand(
+          deletes ? Event.Type.RULE_DELETED : Event.Type.RULE_ADDED, connection, null);
     }
+    if (OpenFlow.isTableChange(type)) {
+      network.recorder.countAcceptedCommand();
+    }
+  }
+
+  @Override
+  public long getTimeMicros() {
+    return network.runtime.getTimeMicros();
+  }
+
+  @Override
+  public void schedule(long delayMicros, Runnable task) {
+    network.runtime.schedule(delayMicros, task);
+  }
+
+  @Override
+  public boolean isPortUp(int port) {
+    return ports.isUp(port);
+  }
+
+  @Override
+  public void transmitPacket(int port, Packet packet) {
+    network.cables.transmitPacket(new PortId(index, port), packet);
+  }
+
+  @Override
+  public void sendAsyncMessage(int type, int reason, ByteBuf message) {
+    for (ControllerConnection connection : List.copyOf(connections)) {
+      connection.writeAsyncMessage(type, reason, message);
+      if (connection != writer) {
+        connection.flush();
+      }
+    }
+  }
+
+  @Override
+  public void onRuleAdded(FlowRule rule) {
+    staticRuleCount += isStaticRule(rule) ? 1 : 0;
+    network.traffic.addRule(this, rule);
+    recordRule(Event.Type.RULE_ADDED, rule);
+  }
+
+  @Override
+  public void onRuleRemoved(FlowRule rule, boolean isReplaced) {
+    staticRuleCount -= isStaticRule(rule) ? 1 : 0;
+    network.traffic.removeRule(this, rule);
+    if (!isReplaced) {
+      recordRule(Event.Type.RULE_DELETED, rule);
+    }
+  }
+
+  @Override
+  public void onMeterChanged(FlowRule rule) {
     network.traffic.addRule(this, rule);
   }
 
-  void removeRule(FlowRule rule, long timeMicros) {
-    table.removeRule(rule);
-    cache.retainRule(rule, timeMicros);
-    if (rule.actions.meterId() != 0) {
-      meters.get(rule.actions.meterId()).rules.remove(rule);
+  @Override
+  public void onGroupChanged() {
+    network.traffic.markAllFlows(this);
+  }
+
+  int getStaticRuleCount() {
+    return staticRuleCount;
+  }
+
+  private static boolean isStaticRule(FlowRule rule) {
+    return rule.cookie != FOREIGN_COOKIE
+        && !rule.match.hasField(Field.MPLS_LABEL)
+        && rule.match.getValue(Field.ETHER_TYPE) != OpenFlow.ETHER_TYPE_IPV4;
+  }
+
+  private void recordRule(Event.Type type, FlowRule rule) {
+    if (writer != null) {
+      hasChangedRule = true;
+      network.recorder.recordCommand(type, writer, rule);
     }
-    network.traffic.removeRule(this, rule);
   }
 
   /** Closes the connections, and discards the rules, meters and generation. */
   void resetState() {
     failureListener.run();
     closeConnections();
-    table.forEachRule(rule -> network.traffic.removeRule(this, rule));
-    table = new FlowTable();
-    cache.clear();
-    meters.clear();
+    model.listRules().forEach(rule -> network.traffic.removeRule(this, rule));
+    model.clear();
+    staticRuleCount = 0;
     hasGeneration = false;
     generation = -1;
     lastWriter = null;
@@ -178,10 +273,17 @@ final class EmulatedSwitch {
             .setSwitch(network.inventory.getSwitch(index).id())
             .setUp(network.isSwitchUp(index))
             .setGeneration(generation);
-    table.forEachRule(rule -> tables.addRules(rule.toMessage()));
-    for (var entry : meters.int2ObjectEntrySet()) {
-      tables.putMetersKbps(entry.getIntKey(), entry.getValue().rateKbps);
-      tables.putMeterBurstsKilobits(entry.getIntKey(), entry.getValue().getBucketKilobits());
+    for (FlowRule rule : model.listRules()) {
+      if (isStaticRule(rule)) {
+        tables.addStaticRules(RuleMessages.createMessage(rule));
+      } else {
+        tables.addRules(RuleMessages.createMessage(rule));
+      }
+    }
+    for (int meterId : model.listMeterIds()) {
+      Meter meter = Objects.requireNonNull(model.findMeter(meterId));
+      tables.putMetersKbps(meterId, meter.getRateKbps());
+      tables.putMeterBurstsKilobits(meterId, meter.getBucketKilobits());
     }
     ControllerConnection master = findMaster();
     if (master != null) {
@@ -190,14 +292,23 @@ final class EmulatedSwitch {
     return tables.build();
   }
 
-  private void addForeignRule(ForeignRule rule, long timeMicros) {
+  private void addForeignRule(ForeignRule rule) {
+    Ranges.requireRange("table_id", rule.getTableId(), 0, OpenFlow.TABLE_COUNT - 1);
     Ranges.requireRange("priority", rule.getPriority(), 0, 0xffff);
     Ranges.requireRange("in_port", rule.getInPort(), 0, OpenFlow.MAX_PORT_NUMBER);
     Ranges.requireRange("out_port", rule.getOutPort(), 0, OpenFlow.MAX_PORT_NUMBER);
     FlowMatch match =
-        FlowMatch.createForPort(rule.getInPort() == 0 ? FlowMatch.WILDCARD : rule.getInPort());
-    FlowActions actions = FlowActions.createOutput(match, rule.getOutPort());
-    addRule(new FlowRule(match, rule.getPriority(), false, FOREIGN_COOKIE, actions, timeMicros));
+        rule.getInPort() == 0
+            ? FlowMatch.ANY
+            : FlowMatch.ANY.withField(Field.IN_PORT, rule.getInPort());
+    model.addRule(
+        FlowRule.createOutputRule(
+            rule.getTableId(),
+            rule.getPriority(),
+            match,
+            FOREIGN_COOKIE,
+            /* meterId= */ 0,
+            rule.getOutPort()));
   }
 
   private void closeConnections() {

@@ -42,12 +42,6 @@ public final class Emulator implements AutoCloseable {
           "emulator \"" + id + "\" is not in " + ClusterFile.FILE_NAME);
     }
     NetworkLayout layout = NetworkLayout.read(cluster);
-    EmulatedNetwork network =
-        new EmulatedNetwork(
-            layout.inventory,
-            index -> layout.getEmulatorIndex(index) == emulatorIndex,
-            cluster.controllers().stream().map(ControllerEntry::id).toList());
-    network.setRuleLimit(ruleChangesPerSecond);
     ControllerSelector selector =
         new ControllerSelector(
             layout.inventory, cluster.controllers(), WanFile.read(cluster.wanFile()));
@@ -65,6 +59,14 @@ public final class Emulator implements AutoCloseable {
     }
     switchThread = new EventLoopScheduler("switches");
     EventLoop eventLoop = switchThread.getEventLoop();
+    EmulatedNetwork network =
+        new EmulatedNetwork(
+            layout.inventory,
+            index -> layout.getEmulatorIndex(index) == emulatorIndex,
+            cluster.controllers().stream().map(ControllerEntry::id).toList(),
+            new ProcessRuntime(switchThread, layout, channels));
+    network.hostedSwitches.forEach(device -> layout.applyLimits(device.index, device.model));
+    network.setRuleLimit(ruleChangesPerSecond);
     ControllerDialer dialer =
         new ControllerDialer(eventLoop, cluster.controllers(), selector, sslContext);
     server =

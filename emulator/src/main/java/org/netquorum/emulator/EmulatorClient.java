@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reservation;
+import org.netquorum.emulator.wire.CableChange;
+import org.netquorum.emulator.wire.CableEnd;
 import org.netquorum.emulator.wire.DumpPage;
 import org.netquorum.emulator.wire.DumpRequest;
 import org.netquorum.emulator.wire.Empty;
@@ -36,6 +38,7 @@ import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceBatch;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.SwitchModel;
 
 /**
  * One facade over all emulator processes of a cluster. Thread-safe. A failed call throws a {@code
@@ -113,11 +116,12 @@ public final class EmulatorClient implements AutoCloseable {
         NetworkLayout.read(cluster), new ControlChannels(cluster.emulators()));
   }
 
-  /** Returns a packet that the reservation's ingress rule must match. */
+  /** Returns a packet of an active flow that the reservation's ingress rule must match. */
   public static Packet createPacket(Reservation reservation) {
     Match match = reservation.getMatch();
     return Packet.newBuilder()
         .setSwitch(reservation.getSource())
+        .setCached(true)
         .setLabel(reservation.getBindingLabel())
         .setInPort(match.getInPort())
         .setVlan(match.getVlan())
@@ -147,6 +151,7 @@ public final class EmulatorClient implements AutoCloseable {
           .setMasteredSwitchCount(total.getMasteredSwitchCount() + status.getMasteredSwitchCount())
           .setConnectionCount(total.getConnectionCount() + status.getConnectionCount())
           .setRuleCount(total.getRuleCount() + status.getRuleCount())
+          .setStaticRuleCount(total.getStaticRuleCount() + status.getStaticRuleCount())
           .setMeterCount(total.getMeterCount() + status.getMeterCount())
           .setAcceptedCommandCount(
               total.getAcceptedCommandCount() + status.getAcceptedCommandCount())
@@ -213,13 +218,85 @@ public final class EmulatorClient implements AutoCloseable {
 
   /** Makes the switch reconnect as Open vSwitch, or as a switch with only the standard actions. */
   public void setOpenVSwitch(String switchId, boolean isOpenVSwitch) {
-    changeSwitch(switchId, SwitchChange.newBuilder().setOpenVswitch(isOpenVSwitch));
+    setOpenVSwitchVersion(switchId, isOpenVSwitch ? SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION : "");
+  }
+
+  /** Makes the switch reconnect with this version, or as a plain switch if it is empty. */
+  public void setOpenVSwitchVersion(String switchId, String version) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setOpenVswitchVersion(version));
+  }
+
+  /** Makes the switch refuse new meters while it has at least {@code meterCount}. */
+  public void setMeterLimit(String switchId, int meterCount) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setMeterLimit(meterCount));
+  }
+
+  /** Adds {@code flowCount} flows to the one per rule that each revalidation round must visit. */
+  public void setExtraFlowCount(String switchId, int flowCount) {
+    changeSwitch(switchId, SwitchChange.newBuilder().setExtraFlowCount(flowCount));
+  }
+
+  /**
+   * Exchanges the plugs in two ports; a second call undoes the first. With {@code losesCarrier},
+   * both ports must belong to links of the topology, which are down during the change.
+   */
+  public void swapCables(
+      String switchId, int port, String otherSwitchId, int otherPort, boolean losesCarrier) {
+    CableChange.Builder change =
+        CableChange.newBuilder().setSwapWith(createEnd(otherSwitchId, otherPort));
+    if (!losesCarrier) {
+      changeCable(switchId, port, change);
+      return;
+    }
+    List<Failure> failures =
+        List.of(
+            Failure.newBuilder().setSwitch(switchId).setPort(port).build(),
+            Failure.newBuilder().setSwitch(otherSwitchId).setPort(otherPort).build());
+    failures.forEach(failure -> NetworkLayout.resolveLinks(layout.inventory, failure));
+    failures.forEach(failure -> setLinkUp(failure.getSwitch(), failure.getPort(), false).join());
+    try {
+      changeCable(switchId, port, change);
+    } finally {
+      failures.forEach(failure -> setLinkUp(failure.getSwitch(), failure.getPort(), true).join());
+    }
+  }
+
+  /** Connects two access ports with a cable that the topology lacks. */
+  public void addCable(String switchId, int port, String otherSwitchId, int otherPort) {
+    changeCable(
+        switchId,
+        port,
+        CableChange.newBuilder().setAddCableTo(createEnd(otherSwitchId, otherPort)));
+  }
+
+  /** Removes a cable that {@link #addCable} has added. */
+  public void removeCable(String switchId, int port) {
+    changeCable(
+        switchId, port, CableChange.newBuilder().setRemoveCable(Empty.getDefaultInstance()));
+  }
+
+  /** Sets which packets the cable in {@code port} loses, while its carrier stays. */
+  public void setPacketLoss(String switchId, int port, CableChange.Loss loss) {
+    changeCable(switchId, port, CableChange.newBuilder().setLoss(loss));
+  }
+
+  /** Limits the payload and labels of the frames that {@code port} carries; 0 removes the limit. */
+  public void setMtu(String switchId, int port, int mtuBytes) {
+    changeCable(switchId, port, CableChange.newBuilder().setMtuBytes(mtuBytes));
   }
 
   /** Adds another writer's rule; {@code inPort} 0 matches any port, and {@code outPort} 0 drops. */
   public void addForeignRule(String switchId, int priority, int inPort, int outPort) {
+    addForeignRule(switchId, /* tableId= */ 0, priority, inPort, outPort);
+  }
+
+  public void addForeignRule(String switchId, int tableId, int priority, int inPort, int outPort) {
     ForeignRule.Builder rule =
-        ForeignRule.newBuilder().setPriority(priority).setInPort(inPort).setOutPort(outPort);
+        ForeignRule.newBuilder()
+            .setTableId(tableId)
+            .setPriority(priority)
+            .setInPort(inPort)
+            .setOutPort(outPort);
     changeSwitch(switchId, SwitchChange.newBuilder().setAddForeignRule(rule));
   }
 
@@ -245,7 +322,7 @@ public final class EmulatorClient implements AutoCloseable {
     this.<Empty>callAll((stub, observer) -> stub.startFlapStorm(storm, observer));
   }
 
-  /** Limits the rule and meter changes of each switch; 0 removes the limit. */
+  /** Limits the rule, group and meter changes of each switch; 0 removes the limit. */
   public void setRuleLimit(int changesPerSecond) {
     RuleLimit limit = RuleLimit.newBuilder().setChangesPerSecond(changesPerSecond).build();
     this.<Empty>callAll((stub, observer) -> stub.setRuleLimit(limit, observer));
@@ -325,6 +402,17 @@ public final class EmulatorClient implements AutoCloseable {
             layout.getEmulatorIndex(NetworkLayout.resolveSwitch(layout.inventory, switchId)),
             (stub, observer) -> stub.changeSwitch(request, observer))
         .join();
+  }
+
+  private CableEnd createEnd(String switchId, int port) {
+    NetworkLayout.resolveSwitch(layout.inventory, switchId);
+    return CableEnd.newBuilder().setSwitch(switchId).setPort(port).build();
+  }
+
+  /** Every process knows all cables, and accepts or refuses a change as the others do. */
+  private synchronized void changeCable(String switchId, int port, CableChange.Builder change) {
+    CableChange request = change.setEnd(createEnd(switchId, port)).build();
+    this.<Empty>callAll((stub, observer) -> stub.changeCable(request, observer));
   }
 
   /** Continues each unfinished trace through one process. */

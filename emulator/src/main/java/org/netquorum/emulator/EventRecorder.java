@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
+import org.netquorum.emulator.wire.Rule;
+import org.netquorum.switchmodel.FlowRule;
+import org.netquorum.switchmodel.OpenFlow;
 
 /** Routes the events of a process into the logs that {@code emulator.proto} describes. */
 final class EventRecorder {
@@ -52,16 +55,20 @@ final class EventRecorder {
   }
 
   /** Records one effect of an accepted command; {@code rule} is null if it affected no rule. */
-  void recordCommand(
-      Event.Type type, ControllerConnection connection, @Nullable FlowRule rule, long timeMicros) {
+  void recordCommand(Event.Type type, ControllerConnection connection, @Nullable FlowRule changed) {
     EmulatedSwitch device = connection.device;
-    int port = rule == null ? 0 : rule.actions.outPort();
+    long timeMicros =
+        changed != null && type == Event.Type.RULE_ADDED
+            ? changed.getAddedMicros()
+            : device.getTimeMicros();
+    Rule rule = changed == null ? null : RuleMessages.createMessage(changed);
+    int port = rule == null ? 0 : rule.getOutPort();
     commands.recordEvent(type, timeMicros, device, port, connection, connection.generation, rule);
     if (device.lastWriter != connection) {
       device.lastWriter = connection;
       roles.recordEvent(type, timeMicros, device, port, connection, connection.generation, rule);
     }
-    if (rule != null && rule.actions.meterId() != 0) {
+    if (rule != null && rule.getMeterId() != 0 && rule.getOutPort() != OpenFlow.PORT_CONTROLLER) {
       ingressRules.recordEvent(
           type, timeMicros, device, port, connection, connection.generation, rule);
     }

@@ -4,7 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventPage;
+import org.netquorum.emulator.wire.Rule;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.OpenFlow;
 
 /** The most recent events of one log, packed into arrays that are allocated on first use. */
 final class EventRing {
@@ -29,20 +31,20 @@ final class EventRing {
       int port,
       @Nullable ControllerConnection connection,
       long generation,
-      @Nullable FlowRule rule) {
+      @Nullable Rule rule) {
     int chunkIndex = getChunkIndex(endSequence);
     if (chunks[chunkIndex] == null) {
       chunks[chunkIndex] = new long[CHUNK_EVENT_COUNT * WORDS_PER_EVENT];
     }
     long[] chunk = chunks[chunkIndex];
     int offset = getWordOffset(endSequence++);
-    long labels = rule == null ? 0 : (long) rule.getInLabel() << 20 | rule.actions.outLabel();
+    long labels = rule == null ? 0 : (long) rule.getInLabel() << 20 | rule.getOutLabel();
     long sender = connection == null ? 0 : (connection.controllerIndex + 1) << 2 | connection.role;
     chunk[offset] = timeMicros;
     chunk[offset + 1] = (long) device.index << 32 | Integer.toUnsignedLong(port);
     chunk[offset + 2] = generation;
     chunk[offset + 3] = device.getGeneration();
-    chunk[offset + 4] = rule == null ? 0 : rule.cookie;
+    chunk[offset + 4] = rule == null ? 0 : rule.getCookie();
     chunk[offset + 5] = labels << 24 | sender << 4 | type.getNumber();
   }
 

@@ -12,21 +12,25 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.netquorum.api.Link;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.config.Addresses;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.emulator.wire.Failure;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.SwitchModel;
 import org.netquorum.topologyfile.TopologyFiles;
 
 /** The emulated topology, and the emulator process that hosts each of its switches. */
 final class NetworkLayout {
   final Inventory inventory;
 
+  private final List<Node> nodes;
   private final int[] emulatorIndexes;
 
-  NetworkLayout(Inventory inventory, List<EmulatorEntry> emulators) {
-    this.inventory = inventory;
+  NetworkLayout(Topology topology, List<EmulatorEntry> emulators) {
+    inventory = createInventory(topology);
+    nodes = topology.getNodesList();
     emulatorIndexes = new int[inventory.getSwitchCount()];
     Map<String, List<Integer>> emulatorsByRegion =
         IntStream.range(0, emulators.size())
@@ -57,8 +61,7 @@ final class NetworkLayout {
 
   static NetworkLayout read(ClusterFile cluster) throws IOException {
     return new NetworkLayout(
-        createInventory(TopologyFiles.read(Path.of(cluster.topologyFile())).topology()),
-        cluster.emulators());
+        TopologyFiles.read(Path.of(cluster.topologyFile())).topology(), cluster.emulators());
   }
 
   /** Indexes a valid topology; switches and links keep the order of the file. */
@@ -129,6 +132,17 @@ final class NetworkLayout {
           "the host of " + field + " \"" + address + "\" cannot be resolved");
     }
     return resolved;
+  }
+
+  /** Gives {@code model} the table sizes that the topology declares for the switch. */
+  void applyLimits(int switchIndex, SwitchModel model) {
+    Node node = nodes.get(switchIndex);
+    if (node.hasMaxRules()) {
+      model.setMaxRuleCount(node.getMaxRules());
+    }
+    if (node.hasMaxMeters()) {
+      model.setMaxMeterCount(node.getMaxMeters());
+    }
   }
 
   /** Returns the index of the switch's process in {@link ClusterFile#emulators}. */

@@ -5,25 +5,32 @@ import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.FlowRule;
+import org.netquorum.switchmodel.Forwarding;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Meter;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.PortId;
 
-/** Follows a packet through the flow tables of one process. */
+/** Follows a packet through the pipelines and cables of one process, along each first output. */
 final class PacketTracer {
   private PacketTracer() {}
 
-  static Trace tracePacket(EmulatedNetwork network, Packet packet, long nowMicros) {
+  static Trace tracePacket(EmulatedNetwork network, Packet request) {
     Inventory inventory = network.inventory;
     EmulatedSwitch device =
-        network.getHostedSwitch(NetworkLayout.resolveSwitch(inventory, packet.getSwitch()));
-    int inPort = packet.getInPort() == 0 ? OpenFlow.PORT_LOCAL : packet.getInPort();
-    int label = packet.getLabel();
-    int vlan = packet.getVlan();
+        network.getHostedSwitch(NetworkLayout.resolveSwitch(inventory, request.getSwitch()));
+    var packet = createPacket(request);
+    Lookup lookup = request.getCached() ? Lookup.CACHE : Lookup.TABLES;
     Trace.Builder trace = Trace.newBuilder();
     while (true) {
+      int inPort = packet.getInPort();
       TraceHop.Builder hop =
           TraceHop.newBuilder()
               .setSwitch(inventory.getSwitch(device.index).id())
               .setInPort(encodePort(inPort))
-              .setInLabel(label);
+              .setInLabel(packet.getLabel(0));
       if (containsArrival(trace.getHopsList(), hop.build())) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.LOOP).build();
       }
@@ -33,64 +40,92 @@ final class PacketTracer {
       if (device.ports.findLink(inPort) < 0 && !device.ports.isUp(inPort)) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.PORT_DOWN).build();
       }
-      FlowMatch headers =
-          FlowMatch.createForPacket(
-              inPort, vlan, label, packet.getIpv4Source(), packet.getIpv4Destination());
-      FlowRule cachedRule =
-          packet.getCached() && trace.getHopsCount() == 0
-              ? device.cache.matchPacket(device.table, headers, nowMicros)
-              : null;
-      FlowRule rule =
-          cachedRule == null ? device.table.matchPacket(headers, Long.MAX_VALUE) : cachedRule;
-      if (rule == null) {
-        return trace.addHops(hop).setOutcome(Trace.Outcome.NO_RULE).build();
+      Forwarding forwarding = device.model.tracePacket(packet, lookup);
+      trace.addHops(describeForwarding(hop, forwarding));
+      if (forwarding.dropReason() != null) {
+        return trace.setOutcome(convertReason(forwarding.dropReason())).build();
       }
-      int outPort = rule.actions.computeOutPort(inPort);
-      Meter meter = device.meters.get(rule.actions.meterId());
-      hop.setCookie(rule.cookie);
-      if (outPort == 0) {
-        return trace.addHops(hop).setOutcome(Trace.Outcome.DROPPED).build();
+      Forwarding.Output output = forwarding.outputs().getFirst();
+      PortId sender = new PortId(device.index, output.port());
+      PortId receiver = network.cables.cabling.findPeer(sender);
+      if (output.port() == OpenFlow.PORT_CONTROLLER || output.port() == OpenFlow.PORT_NORMAL) {
+        return trace.setOutcome(Trace.Outcome.LEFT_PIPELINE).build();
       }
-      if (vlan != 0 && rule.actions.dropsTaggedPackets()) {
-        return trace.addHops(hop).setOutcome(Trace.Outcome.TAGGED_MPLS).build();
-      }
-      if (meter != null && !meter.passesPackets()) {
-        return trace.addHops(hop).setOutcome(Trace.Outcome.BURST_TOO_SMALL).build();
-      }
-      label = rule.actions.computeOutLabel(label);
-      vlan = rule.actions.popsVlan() ? 0 : vlan;
-      trace.addHops(
-          hop.setOutPort(encodePort(outPort))
-              .setOutLabel(label)
-              .setMeterKbps(meter == null ? 0 : meter.rateKbps)
-              .setMeterBurstKilobits(meter == null ? 0 : meter.getBucketKilobits())
-              .setOutVlan(vlan)
-              .setQueueId(rule.actions.queueId())
-              .setRuleTimeUs(rule.timeMicros));
-      int link = device.ports.findLink(outPort);
-      if (!device.ports.isUp(outPort)) {
+      if (!device.ports.isUp(output.port())) {
         return trace
-            .setOutcome(link < 0 ? Trace.Outcome.PORT_DOWN : Trace.Outcome.LINK_DOWN)
+            .setOutcome(receiver == null ? Trace.Outcome.PORT_DOWN : Trace.Outcome.LINK_DOWN)
             .build();
       }
-      if (link < 0) {
+      if (receiver == null) {
         return trace.setOutcome(Trace.Outcome.DELIVERED).build();
       }
-      inPort = inventory.getTargetPort(link);
-      device = network.findHostedSwitch(inventory.getTarget(link));
+      if (!network.cables.cabling.carriesPacket(sender, output.packet())) {
+        return trace.setOutcome(Trace.Outcome.LOST_ON_LINK).build();
+      }
+      packet = output.packet().copyForPort(receiver.port());
+      lookup = Lookup.TABLES;
+      device = network.findHostedSwitch(receiver.switchIndex());
       if (device == null) {
         return trace
             .setOutcome(Trace.Outcome.FORWARDED)
             .setNextPacket(
-                packet.toBuilder()
-                    .setSwitch(inventory.getSwitch(inventory.getTarget(link)).id())
-                    .setInPort(inPort)
-                    .setLabel(label)
-                    .setVlan(vlan)
+                request.toBuilder()
+                    .setSwitch(inventory.getSwitch(receiver.switchIndex()).id())
+                    .setInPort(receiver.port())
+                    .setLabel(packet.getLabel(0))
+                    .clearInnerLabels()
+                    .addAllInnerLabels(packet.listLabels().stream().skip(1).toList())
+                    .setVlan(packet.getVlanId())
                     .setCached(false))
             .build();
       }
     }
+  }
+
+  private static org.netquorum.switchmodel.Packet createPacket(Packet request) {
+    var packet =
+        new org.netquorum.switchmodel.Packet()
+            .setField(
+                Field.IN_PORT, request.getInPort() == 0 ? OpenFlow.PORT_LOCAL : request.getInPort())
+            .setField(Field.VLAN, request.getVlan())
+            .setField(Field.IPV4_SOURCE, request.getIpv4Source())
+            .setField(Field.IPV4_DESTINATION, request.getIpv4Destination());
+    request.getInnerLabelsList().reversed().forEach(packet::pushLabel);
+    return request.getLabel() == 0 && packet.getLabelCount() == 0
+        ? packet
+        : packet.pushLabel(request.getLabel());
+  }
+
+  /** The last rule decides the output; those before it only select a table. */
+  private static TraceHop.Builder describeForwarding(TraceHop.Builder hop, Forwarding forwarding) {
+    if (forwarding.dropReason() == Forwarding.DropReason.TABLE_MISS) {
+      return hop;
+    }
+    FlowRule rule = forwarding.rules().getLast();
+    hop.setCookie(rule.cookie);
+    if (forwarding.outputs().isEmpty()) {
+      return hop;
+    }
+    Forwarding.Output output = forwarding.outputs().getFirst();
+    Meter meter = forwarding.meter();
+    return hop.setOutPort(encodePort(output.port()))
+        .setOutLabel(output.packet().getLabel(0))
+        .setOutLabelCount(output.packet().getLabelCount())
+        .setMeterKbps(meter == null ? 0 : meter.getRateKbps())
+        .setMeterBurstKilobits(meter == null ? 0 : meter.getBucketKilobits())
+        .setOutVlan(output.packet().getVlanId())
+        .setQueueId(output.queueId())
+        .setRuleTimeUs(rule.getAddedMicros())
+        .setCacheTimeUs(rule.getCachedMicros() == Long.MAX_VALUE ? 0 : rule.getCachedMicros());
+  }
+
+  private static Trace.Outcome convertReason(Forwarding.DropReason reason) {
+    return switch (reason) {
+      case TABLE_MISS -> Trace.Outcome.NO_RULE;
+      case NO_OUTPUT, INVALID_HEADER -> Trace.Outcome.DROPPED;
+      case TAGGED_MPLS -> Trace.Outcome.TAGGED_MPLS;
+      case BURST_TOO_SMALL -> Trace.Outcome.BURST_TOO_SMALL;
+    };
   }
 
   /**

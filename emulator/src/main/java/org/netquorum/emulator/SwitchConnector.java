@@ -2,6 +2,7 @@ package org.netquorum.emulator;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.switchmodel.OpenFlow;
 
 /**
  * Keeps one switch connected to its regular controllers. While none of them responds, or only one

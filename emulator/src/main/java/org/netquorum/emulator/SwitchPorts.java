@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.OpenFlow;
 
 /** The link ports and access ports of one switch. They survive a restart of the switch. */
 final class SwitchPorts {

@@ -1,101 +1,131 @@
 package org.netquorum.emulator;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.FlowRule;
+import org.netquorum.switchmodel.Forwarding;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Packet;
 
 /**
- * Derives link rates from the rules, without packets. A rule with a meter offers the meter's rate,
- * and a rule that matches an exact (in_port, label) forwards what arrives there. A flow is the
- * traffic on one (directed link, label); only flows that changed are propagated.
+ * Derives link rates from the pipelines, with one packet per flow. A rule with a meter offers the
+ * meter's rate. A flow is the labelled traffic on one directed link of the topology that has the
+ * same labels, apart from the bottom one of a stack; only flows that changed are propagated.
  */
 final class TrafficModel {
   /** Ends the propagation around a forwarding loop; the next call continues it. */
   private static final int MAX_ROUND_COUNT = 256;
 
+  // A flow's key holds the top label, the second one or 0, IS_STACK, and the directed link.
+  private static final int LABEL_BITS = 20;
+  private static final long IS_STACK = 1L << (2 * LABEL_BITS);
+  private static final int LINK_SHIFT = 2 * LABEL_BITS + 1;
+  private static final long NO_FLOW = -1;
+
+  /** The traffic that enters a switch, by a meter or as one flow, and the flow that it joins. */
+  private static final class Stream {
+    long offeredKbps;
+    long outFlow = NO_FLOW;
+    long sentKbps;
+  }
+
+  /** The streams of one switch, and the changes that {@link #propagateChanges} has yet to apply. */
+  private static final class SwitchTraffic {
+    final EmulatedSwitch device;
+    final Object2ObjectOpenHashMap<FlowRule, Stream> sources = new Object2ObjectOpenHashMap<>(0);
+    final Long2ObjectOpenHashMap<Stream> arrivals = new Long2ObjectOpenHashMap<>(0);
+    final IntOpenHashSet changedLabels = new IntOpenHashSet(0);
+    boolean hasChangedPort;
+    boolean hasChangedAllFlows;
+    boolean isQueued;
+
+    SwitchTraffic(EmulatedSwitch device) {
+      this.device = device;
+    }
+  }
+
   final PortCounters counters;
 
   private final EmulatedNetwork network;
   private final Inventory inventory;
-  private final Long2LongOpenHashMap flowRatesKbps = new Long2LongOpenHashMap();
+  private final @Nullable SwitchTraffic[] trafficBySwitch;
+
+  /** The rates of the flows that leave the process. */
+  private final Long2LongOpenHashMap remoteRatesKbps = new Long2LongOpenHashMap();
+
   private final BitSet changedPorts = new BitSet();
-  private final @Nullable FlowRule[] firstRuleByOutLink;
+  private final List<SwitchTraffic> changedSwitches = new ArrayList<>();
   private LongArrayList changedFlows = new LongArrayList();
 
   TrafficModel(EmulatedNetwork network, Inventory inventory) {
     this.network = network;
     this.inventory = inventory;
-    firstRuleByOutLink = new FlowRule[inventory.getDirectedLinkCount()];
+    trafficBySwitch = new SwitchTraffic[inventory.getSwitchCount()];
     counters = new PortCounters(inventory.getDirectedLinkCount());
   }
 
   static int getLink(long flow) {
-    return (int) (flow >>> 32);
+    return (int) (flow >>> LINK_SHIFT);
   }
 
+  /** Returns the rate of a flow that leaves the process. */
   long getFlowRateKbps(long flow) {
-    return flowRatesKbps.get(flow);
+    return remoteRatesKbps.get(flow);
   }
 
-  /** Recomputes the traffic that a rule of the table sends. */
-  void updateRule(EmulatedSwitch device, FlowRule rule) {
-    int outLink = findOutLink(device, rule);
-    long rateKbps = 0;
-    if (outLink >= 0 && network.isPortUp(outLink)) {
-      int meterId = rule.actions.meterId();
-      rateKbps =
-          meterId == 0 ? getArrivalRateKbps(device, rule) : device.meters.get(meterId).rateKbps;
-      rateKbps = Math.min(rateKbps, inventory.getCapacityMbps(outLink) * 1000);
-    }
-    setRuleRate(rule, outLink, rateKbps);
-  }
-
+  /** Applies a rule that is new, or whose meter has changed. */
   void addRule(EmulatedSwitch device, FlowRule rule) {
-    int outLink = findOutLink(device, rule);
-    if (outLink >= 0) {
-      rule.nextOnLink = firstRuleByOutLink[outLink];
-      if (rule.nextOnLink != null) {
-        rule.nextOnLink.previousOnLink = rule;
-      }
-      firstRuleByOutLink[outLink] = rule;
-      updateRule(device, rule);
+    if (rule.getMeterId() == 0) {
+      markRule(device, rule);
+    } else {
+      routeSource(
+          device, rule, markSwitch(device).sources.computeIfAbsent(rule, _ -> new Stream()));
     }
   }
 
   void removeRule(EmulatedSwitch device, FlowRule rule) {
-    int outLink = findOutLink(device, rule);
-    setRuleRate(rule, outLink, 0);
-    if (rule.nextOnLink != null) {
-      rule.nextOnLink.previousOnLink = rule.previousOnLink;
-    }
-    if (rule.previousOnLink != null) {
-      rule.previousOnLink.nextOnLink = rule.nextOnLink;
-    } else if (outLink >= 0) {
-      firstRuleByOutLink[outLink] = rule.nextOnLink;
+    if (rule.getMeterId() == 0) {
+      markRule(device, rule);
+    } else {
+      sendStream(Objects.requireNonNull(markSwitch(device).sources.remove(rule)), NO_FLOW, 0);
     }
   }
 
-  void markPortChange(int directedLink) {
+  void markAllFlows(EmulatedSwitch device) {
+    markSwitch(device).hasChangedAllFlows = true;
+  }
+
+  void markPortChange(EmulatedSwitch device, int directedLink) {
     changedPorts.set(directedLink);
+    SwitchTraffic traffic = markSwitch(device);
+    traffic.hasChangedPort = true;
+    traffic.hasChangedAllFlows |= device.model.hasFailoverGroup();
   }
 
   /** Sets the rate of a flow that a switch of another process sends. */
   void setRemoteFlowRate(long flow, long rateKbps) {
-    changeFlowRate(flow, rateKbps - flowRatesKbps.get(flow));
+    Stream stream =
+        getTraffic(network.getHostedSwitch(inventory.getTarget(getLink(flow)))).arrivals.get(flow);
+    changeFlowRate(flow, rateKbps - (stream == null ? 0 : stream.offeredKbps));
   }
 
   /** Carries the changes downstream; passes each changed flow that leaves the process. */
   void propagateChanges(LongConsumer remoteFlowConsumer) {
-    for (int link = changedPorts.nextSetBit(0);
-        link >= 0;
-        link = changedPorts.nextSetBit(link + 1)) {
-      for (FlowRule rule = firstRuleByOutLink[link]; rule != null; rule = rule.nextOnLink) {
-        updateRule(network.getHostedSwitch(inventory.getSource(link)), rule);
-      }
-    }
+    changedSwitches.forEach(this::applyChanges);
+    changedSwitches.clear();
     changedPorts.clear();
     for (int round = 0; round < MAX_ROUND_COUNT && !changedFlows.isEmpty(); round++) {
       LongArrayList flows = changedFlows;
@@ -105,47 +135,154 @@ final class TrafficModel {
         EmulatedSwitch target = network.findHostedSwitch(inventory.getTarget(getLink(flow)));
         if (target == null) {
           remoteFlowConsumer.accept(flow);
-          continue;
-        }
-        FlowRule rule = target.table.getBucket(inventory.getTargetPort(getLink(flow)), (int) flow);
-        for (; rule != null; rule = rule.next) {
-          updateRule(target, rule);
+        } else {
+          routeArrival(getTraffic(target), flow);
         }
       }
     }
   }
 
-  private long getArrivalRateKbps(EmulatedSwitch device, FlowRule rule) {
-    int reverseLink = device.ports.findLink(rule.match.inPort());
-    long rateKbps =
-        reverseLink < 0 ? 0 : flowRatesKbps.get(createFlow(reverseLink ^ 1, rule.match.label()));
-    return rateKbps != 0 && device.table.getBucket(rule.match.inPort(), rule.match.label()) == rule
-        ? rateKbps
-        : 0;
-  }
-
-  private void setRuleRate(FlowRule rule, int outLink, long rateKbps) {
-    if (rateKbps != rule.rateKbps) {
-      changeFlowRate(
-          createFlow(outLink, rule.actions.computeOutLabel(rule.getInLabel())),
-          rateKbps - rule.rateKbps);
-      rule.rateKbps = rateKbps;
+  /** Marks the flows that a rule without a meter may take: none for a sentinel or a probe rule. */
+  private void markRule(EmulatedSwitch device, FlowRule rule) {
+    SwitchTraffic traffic = markSwitch(device);
+    if (rule.match.hasField(Field.MPLS_LABEL)) {
+      traffic.changedLabels.add(rule.getInLabel());
+    } else if (rule.match.getValue(Field.ETHER_TYPE) == OpenFlow.ETHER_TYPE_MPLS
+        || (!rule.match.hasField(Field.ETHER_TYPE)
+            && rule.match.getValue(Field.METADATA) == 0
+            && rule.tableId == 0)) {
+      traffic.hasChangedAllFlows = true;
     }
   }
 
+  /** Scans the keys of a switch's flows, which costs less than an index of them by label. */
+  private void applyChanges(SwitchTraffic traffic) {
+    // Frees what the flow cache retains, which an idle switch would otherwise keep.
+    traffic.device.model.completeRounds();
+    if (traffic.hasChangedPort || traffic.hasChangedAllFlows) {
+      traffic.sources.forEach((rule, stream) -> {
+        if (traffic.hasChangedAllFlows || hasChangedPort(stream)) {
+          routeSource(traffic.device, rule, stream);
+        }
+      });
+    }
+    if (traffic.hasChangedPort || traffic.hasChangedAllFlows || !traffic.changedLabels.isEmpty()) {
+      Long2ObjectMaps.fastForEach(
+          traffic.arrivals,
+          entry -> {
+            long flow = entry.getLongKey();
+            if (traffic.hasChangedAllFlows
+                || traffic.changedLabels.contains(getLabel(flow, 0))
+                || traffic.changedLabels.contains(getLabel(flow, 1))
+                || (traffic.hasChangedPort && hasChangedPort(entry.getValue()))) {
+              changedFlows.add(flow);
+            }
+          });
+    }
+    traffic.changedLabels.clear();
+    traffic.changedLabels.trim();
+    traffic.hasChangedPort = false;
+    traffic.hasChangedAllFlows = false;
+    traffic.isQueued = false;
+  }
+
+  private boolean hasChangedPort(Stream stream) {
+    return stream.outFlow != NO_FLOW && changedPorts.get(getLink(stream.outFlow));
+  }
+
+  private void routeSource(EmulatedSwitch device, FlowRule rule, Stream stream) {
+    Forwarding forwarding = device.model.traceRule(rule, Lookup.TABLES);
+    stream.offeredKbps = forwarding.meter() == null ? 0 : forwarding.meter().getRateKbps();
+    routeStream(device, stream, forwarding);
+  }
+
+  private void routeArrival(SwitchTraffic traffic, long flow) {
+    Stream stream = traffic.arrivals.get(flow);
+    if (stream == null) {
+      return;
+    }
+    if (stream.offeredKbps == 0) {
+      traffic.arrivals.remove(flow);
+      sendStream(stream, NO_FLOW, 0);
+      return;
+    }
+    Packet packet = new Packet().setField(Field.IN_PORT, inventory.getTargetPort(getLink(flow)));
+    if ((flow & IS_STACK) != 0) {
+      packet.pushLabel(0);
+    }
+    if (getLabel(flow, 1) != 0) {
+      packet.pushLabel(getLabel(flow, 1));
+    }
+    routeStream(
+        traffic.device,
+        stream,
+        traffic.device.model.tracePacket(packet.pushLabel(getLabel(flow, 0)), Lookup.TABLES));
+  }
+
+  private void routeStream(EmulatedSwitch device, Stream stream, Forwarding forwarding) {
+    Forwarding.Output output =
+        forwarding.outputs().isEmpty() ? null : forwarding.outputs().getFirst();
+    int link = output == null ? -1 : device.ports.findLink(output.port());
+    if (output == null || link < 0 || output.packet().getLabelCount() == 0) {
+      sendStream(stream, NO_FLOW, 0);
+    } else {
+      long capacityKbps = network.isPortUp(link) ? inventory.getCapacityMbps(link) * 1000 : 0;
+      sendStream(
+          stream, createFlow(link, output.packet()), Math.min(stream.offeredKbps, capacityKbps));
+    }
+  }
+
+  private void sendStream(Stream stream, long outFlow, long rateKbps) {
+    if (outFlow != stream.outFlow) {
+      changeFlowRate(stream.outFlow, -stream.sentKbps);
+      stream.outFlow = outFlow;
+      stream.sentKbps = 0;
+    }
+    changeFlowRate(outFlow, rateKbps - stream.sentKbps);
+    stream.sentKbps = rateKbps;
+  }
+
   private void changeFlowRate(long flow, long deltaKbps) {
-    if (flowRatesKbps.addTo(flow, deltaKbps) + deltaKbps == 0) {
-      flowRatesKbps.remove(flow);
+    if (deltaKbps == 0) {
+      return;
+    }
+    EmulatedSwitch target = network.findHostedSwitch(inventory.getTarget(getLink(flow)));
+    if (target != null) {
+      getTraffic(target).arrivals.computeIfAbsent(flow, _ -> new Stream()).offeredKbps += deltaKbps;
+    } else if (remoteRatesKbps.addTo(flow, deltaKbps) + deltaKbps == 0) {
+      remoteRatesKbps.remove(flow);
     }
     counters.changeRate(getLink(flow), deltaKbps);
     changedFlows.add(flow);
   }
 
-  private static int findOutLink(EmulatedSwitch device, FlowRule rule) {
-    return device.ports.findLink(rule.actions.computeOutPort(rule.match.inPort()));
+  private SwitchTraffic markSwitch(EmulatedSwitch device) {
+    SwitchTraffic traffic = getTraffic(device);
+    if (!traffic.isQueued) {
+      traffic.isQueued = true;
+      changedSwitches.add(traffic);
+    }
+    return traffic;
   }
 
-  private static long createFlow(int link, int label) {
-    return (long) link << 32 | Integer.toUnsignedLong(label);
+  private SwitchTraffic getTraffic(EmulatedSwitch device) {
+    SwitchTraffic traffic = trafficBySwitch[device.index];
+    if (traffic == null) {
+      traffic = new SwitchTraffic(device);
+      trafficBySwitch[device.index] = traffic;
+    }
+    return traffic;
+  }
+
+  private static long createFlow(int link, Packet packet) {
+    long secondLabel = packet.getLabelCount() > 2 ? packet.getLabel(1) : 0;
+    return (long) link << LINK_SHIFT
+        | (packet.getLabelCount() > 1 ? IS_STACK : 0)
+        | secondLabel << LABEL_BITS
+        | packet.getLabel(0);
+  }
+
+  private static int getLabel(long flow, int depth) {
+    return (int) (flow >>> (depth * LABEL_BITS)) & OpenFlow.MAX_LABEL;
   }
 }

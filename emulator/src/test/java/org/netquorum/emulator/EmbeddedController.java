@@ -26,7 +26,10 @@ final class EmbeddedController {
 
   static EmulatedNetwork createNetwork(int switchCount) {
     return new EmulatedNetwork(
-        NetworkLayout.createInventory(createRing(switchCount)), _ -> true, List.of("c1", "c2"));
+        NetworkLayout.createInventory(createRing(switchCount)),
+        _ -> true,
+        List.of("c1", "c2"),
+        new ManualRuntime());
   }
 
   void writeBytes(byte[] bytes) {

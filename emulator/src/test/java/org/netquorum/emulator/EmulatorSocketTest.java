@@ -166,7 +166,9 @@ class EmulatorSocketTest {
   @Test
   void dialDuringShutdownStartsNoConnection() throws Exception {
     Inventory inventory = NetworkLayout.read(cluster).inventory;
-    EmulatedSwitch device = new EmulatedNetwork(inventory, _ -> true, List.of()).getHostedSwitch(0);
+    EmulatedSwitch device =
+        new EmulatedNetwork(inventory, _ -> true, List.of(), new ManualRuntime())
+            .getHostedSwitch(0);
     ControllerSelector selector =
         new ControllerSelector(inventory, cluster.controllers(), WanFile.read(null));
     EventLoopScheduler switchThread = new EventLoopScheduler("switches");

@@ -211,34 +211,27 @@ class ForwardingTest {
 
   @Test
   void cachedPacketGetsTheOldActionsUntilRevalidation() {
-    EmulatedSwitch ingress = network.getHostedSwitch(0);
-    FlowRule rule = ingress.table.selectRules(_ -> true).getFirst();
-    long replacementMicros = rule.timeMicros + 1_000_000;
-    ingress.addRule(
-        new FlowRule(
-            rule.match,
-            rule.priority,
-            false,
-            0,
-            FlowActions.createOutput(rule.match, 0),
-            replacementMicros));
+    ManualRuntime runtime = (ManualRuntime) network.runtime;
+    runtime.advanceTime(1_000_000);
+    network
+        .getHostedSwitch(0)
+        .applyChange(SwitchChange.newBuilder().setExtraFlowCount(89_999).build());
+    controllers
+        .get(0)
+        .assertAccepted(buildRule(createLabelMatch(0, Messages.BINDING_LABEL), 0).build());
     Packet cached = createIngressPacket().toBuilder().setCached(true).build();
-    long revalidationMicros = replacementMicros + FlowCache.REVALIDATION_MICROS;
+
     assertEquals("DROPPED at s0", describeTrace(createIngressPacket()));
-    assertEquals(
-        Trace.Outcome.DELIVERED,
-        PacketTracer.tracePacket(network, cached, revalidationMicros - 1).getOutcome());
+    runtime.advanceTime(269_999);
+    assertEquals("DELIVERED at s2", describeTrace(cached));
     controllers.get(1).assertAccepted(FACTORY.buildFlowDelete().build());
-    assertEquals(
-        Trace.Outcome.NO_RULE,
-        PacketTracer.tracePacket(network, cached, revalidationMicros - 1).getOutcome());
-    assertEquals(
-        Trace.Outcome.DROPPED,
-        PacketTracer.tracePacket(network, cached, revalidationMicros).getOutcome());
+    assertEquals("NO_RULE at s1", describeTrace(cached));
+    runtime.advanceTime(1);
+    assertEquals("DROPPED at s0", describeTrace(cached));
   }
 
   private Trace tracePacket(Packet packet) {
-    return PacketTracer.tracePacket(network, packet, EventRecorder.getTimeMicros());
+    return PacketTracer.tracePacket(network, packet);
   }
 
   private String describeTrace(Packet packet) {

@@ -91,7 +91,7 @@ class SwitchChangeTest {
     byte[] rule = prependActions(createEgressRule(17), SAVE_TAG + RESTORE_TAG);
     assertEquals("Open vSwitch", readHardware(controller));
     controller.assertAccepted(rule);
-    applyChange(SwitchChange.newBuilder().setOpenVswitch(false));
+    applyChange(SwitchChange.newBuilder().setOpenVswitchVersion(""));
     EmbeddedController reconnected = new EmbeddedController(network, 0, 0);
     assertEquals("OpenFlow 1.3 switch", readHardware(reconnected));
     reconnected.assertRejected(2, 2, rule);

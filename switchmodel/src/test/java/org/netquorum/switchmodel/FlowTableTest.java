@@ -1,4 +1,4 @@
-package org.netquorum.emulator;
+package org.netquorum.switchmodel;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -16,13 +16,16 @@ class FlowTableTest {
   void countsByCookieFollowAdditionsAndRemovals() {
     FlowTable table = new FlowTable();
     for (int label = 16; label < 1000; label++) {
-      FlowMatch match = FlowMatch.createForPacket(1, 0, label, 0, 0);
-      table.addRule(new FlowRule(match, 1, false, ((label % 3L) << 62) | label, null, 0));
+      table.addRule(createRule(label % 2, label, ((label % 3L) << 62) | label));
     }
-    table.selectRules(rule -> rule.getInLabel() % 5 == 0).forEach(table::removeRule);
+    table.selectRules(0, 0, rule -> rule.getInLabel() % 5 == 0).forEach(table::removeRule);
     for (long cookieMask : new long[] {0, 1L << 62, 0xffffL << 48, PAGE_MASK}) {
-      var filter = new RuleFilter(FlowMatch.ANY, 1L << 63, cookieMask, OpenFlow.ANY, OpenFlow.ANY);
-      assertEquals(table.selectRules(filter).size(), table.countRules(filter));
+      for (int tableId : new int[] {0, 1, OpenFlow.ALL_TABLES}) {
+        var filter =
+            new RuleFilter(
+                tableId, FlowMatch.ANY, 1L << 63, cookieMask, OpenFlow.ANY, OpenFlow.ANY);
+        assertEquals(table.selectRules(0, 0, filter).size(), table.countRules(filter));
+      }
     }
   }
 
@@ -31,8 +34,7 @@ class FlowTableTest {
     FlowTable table = new FlowTable();
     List<FlowRule> rules = new ArrayList<>();
     for (int label = 16; label < 20_000; label++) {
-      FlowMatch match = FlowMatch.createForPacket(1, 0, label, 0, 0);
-      rules.add(new FlowRule(match, 1, false, /* cookie= */ label, null, 0));
+      rules.add(createRule(0, label, /* cookie= */ label));
     }
     rules.forEach(table::addRule);
     Set<FlowRule> expected = new HashSet<>(rules);
@@ -56,5 +58,10 @@ class FlowTableTest {
     }
     assertEquals(expected, Set.copyOf(listed));
     assertEquals(expected.size(), visitCount.get());
+  }
+
+  private static FlowRule createRule(int tableId, int label, long cookie) {
+    return new FlowRule(
+        tableId, 1, FlowMatch.ANY.withField(Field.MPLS_LABEL, label), cookie, new byte[0]);
   }
 }

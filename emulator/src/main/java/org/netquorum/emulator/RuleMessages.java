@@ -1,0 +1,43 @@
+package org.netquorum.emulator;
+
+import org.netquorum.emulator.wire.Rule;
+import org.netquorum.switchmodel.Action;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.FlowMatch;
+import org.netquorum.switchmodel.FlowRule;
+import org.netquorum.switchmodel.OpenFlow;
+
+/** Summarizes a rule for dumps and event logs. Of several actions of a kind, the last counts. */
+final class RuleMessages {
+  private RuleMessages() {}
+
+  static Rule createMessage(FlowRule rule) {
+    FlowMatch match = rule.match;
+    Rule.Builder message =
+        Rule.newBuilder()
+            .setTableId(rule.tableId)
+            .setCookie(rule.cookie)
+            .setPriority(rule.priority)
+            .setInPort((int) match.getValue(Field.IN_PORT))
+            .setInLabel(rule.getInLabel())
+            .setVlan((int) match.getValue(Field.VLAN) & ~OpenFlow.VLAN_PRESENT)
+            .setIpv4Source((int) match.getValue(Field.IPV4_SOURCE))
+            .setIpv4SourceMask((int) match.getMask(Field.IPV4_SOURCE))
+            .setIpv4Destination((int) match.getValue(Field.IPV4_DESTINATION))
+            .setIpv4DestinationMask((int) match.getMask(Field.IPV4_DESTINATION))
+            .setMeterId(rule.getMeterId())
+            .setTimeUs(rule.getAddedMicros());
+    for (Action action : rule.decodeActions()) {
+      switch (action) {
+        case Action.Output output -> message.setOutPort(output.port());
+        case Action.SetField set when set.field() == Field.MPLS_LABEL ->
+            message.setOutLabel((int) set.value());
+        case Action.SetQueue set -> message.setQueueId(set.queueId());
+        case Action.PopMpls _ -> message.setPopsLabel(true).setOutLabel(0);
+        case Action.Simple.PUSH_MPLS -> message.setPushesLabel(true);
+        default -> {}
+      }
+    }
+    return message.build();
+  }
+}

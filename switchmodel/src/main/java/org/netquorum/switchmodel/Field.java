@@ -1,0 +1,71 @@
+package org.netquorum.switchmodel;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The OXM fields that the model knows, in the order in which Open vSwitch encodes a match. */
+public enum Field {
+  IN_PORT(0, 32, false),
+  ETH_SOURCE(4, 48, true),
+  ETH_DESTINATION(3, 48, true),
+  ETHER_TYPE(5, 16, false),
+  /** 0 for an untagged packet, otherwise the id with {@link OpenFlow#VLAN_PRESENT}. */
+  VLAN(6, 13, true),
+  MPLS_TRAFFIC_CLASS(35, 3, false),
+  MPLS_BOTTOM_OF_STACK(36, 1, false),
+  MPLS_LABEL(34, 20, false),
+  IPV4_SOURCE(11, 32, true),
+  IPV4_DESTINATION(12, 32, true),
+  IP_PROTOCOL(10, 8, false),
+  METADATA(2, 64, true);
+
+  static final List<Field> ALL = List.of(values());
+  static final int HAS_MASK = 0x100;
+
+  final int byteCount;
+  final int header;
+  final long fullMask;
+  final boolean isMaskable;
+
+  Field(int number, int bitCount, boolean isMaskable) {
+    byteCount = bitCount == 20 ? 4 : (bitCount + 7) / 8;
+    header = 0x8000 << 16 | number << 9 | byteCount;
+    fullMask = -1L >>> (64 - bitCount);
+    this.isMaskable = isMaskable;
+  }
+
+  /** Returns the field of an OXM header, whatever its mask bit and length are. */
+  static @Nullable Field findField(int header) {
+    for (int index = 0; index < ALL.size(); index++) {
+      if (ALL.get(index).header >>> 9 == header >>> 9) {
+        return ALL.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether a packet of {@code etherType} has this field. */
+  boolean existsIn(long etherType) {
+    return switch (this) {
+      case MPLS_TRAFFIC_CLASS, MPLS_BOTTOM_OF_STACK, MPLS_LABEL ->
+          etherType == OpenFlow.ETHER_TYPE_MPLS;
+      case IPV4_SOURCE, IPV4_DESTINATION, IP_PROTOCOL -> etherType == OpenFlow.ETHER_TYPE_IPV4;
+      default -> true;
+    };
+  }
+
+  long readValue(ByteBuf input, int offset) {
+    long value = 0;
+    for (int index = 0; index < byteCount; index++) {
+      value = value << 8 | input.getUnsignedByte(offset + index);
+    }
+    return value;
+  }
+
+  void writeValue(ByteBuf output, long value) {
+    for (int index = byteCount - 1; index >= 0; index--) {
+      output.writeByte((int) (value >>> (8 * index)));
+    }
+  }
+}
