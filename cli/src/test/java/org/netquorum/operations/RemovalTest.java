@@ -66,7 +66,8 @@ class RemovalTest {
               .build();
       assertEquals(
           "{\"switch_count\":3,\"link_count\":2,\"added_switch_count\":0,\"added_link_count\":0,"
-              + "\"changed_value_count\":0,\"changed_values\":[]}\n",
+              + "\"changed_value_count\":0,\"changed_values\":[],"
+              + "\"moved_ids\":[\"transit\"],\"moved_count\":1,\"down_ids\":[],\"down_count\":0}\n",
           http.send(removal, HttpResponse.BodyHandlers.ofString()).body());
       waitForPath(cluster, "a", "d", "c");
       assertEquals(Set.of("transit"), TestCluster.listReservations(cluster.client).keySet());
@@ -74,7 +75,8 @@ class RemovalTest {
       waitUntil(
           () -> countRules(emulators), Map.of("a", 1, "b", 0, "c", 1, "d", 1, "e", 0)::equals);
 
-      cluster.runCommand("topology", "remove-link", "d", "1").assertSuccess();
+      cluster.runCommand("topology", "remove-link", "d", "1").assertFailure("\"transit\"");
+      cluster.runCommand("topology", "remove-link", "d", "1", "--force").assertSuccess();
       waitUntil(() -> getTransit(cluster).getState(), ReservationState.DOWN::equals);
       assertEquals(1, cluster.client.getInventory().getLinksCount());
 
