@@ -1,6 +1,7 @@
 package org.netquorum.model;
 
 import java.util.concurrent.TimeUnit;
+import org.netquorum.inventory.Inventory;
 
 /**
  * The time for which a switch may forward by its old rules after it has confirmed a rule change.
@@ -20,6 +21,12 @@ public record FlowCacheLag(int millis) {
       throw new IllegalArgumentException(
           "flow_cache_lag_ms " + millis + " must be in the range 0 to " + MAX_MILLIS);
     }
+  }
+
+  /** Returns the lag that {@code inventory} states for the switch, or else this one. */
+  public FlowCacheLag forSwitch(Inventory inventory, int switchIndex) {
+    Integer switchMillis = inventory.getSwitchAttributes(switchIndex).flowCacheLagMillis();
+    return switchMillis == null ? this : new FlowCacheLag(switchMillis);
   }
 
   public long toNanos() {

@@ -51,6 +51,10 @@ public interface ReservationTable {
   /** Returns the current index, which loading a snapshot replaces. */
   ReservationIndex getIndex();
 
+  default int getLearnedLimit(int switchIndex, TableKind kind) {
+    return TableKind.NO_LIMIT;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

@@ -12,7 +12,6 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
@@ -25,13 +24,14 @@ import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.TableLimitListener;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
+import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
-import org.netquorum.southbound.confirmation.IngressGate;
-import org.netquorum.southbound.confirmation.IngressReporter;
+import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.rules.EarlyRuleFeed;
@@ -65,7 +65,7 @@ public final class Southbound {
       PeerChannel hopChannel,
       PeerHealth health,
       InstallListener installListener,
-      BlockedIngressListener blockedIngressListener,
+      TableLimitListener tableLimitListener,
       MissingRuleListener missingRuleListener,
       LostLabelListener lostLabelListener,
       StoppedPathListener stoppedPathListener,
@@ -90,16 +90,17 @@ public final class Southbound {
             meterBurst,
             owners::getMeterBursts,
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
-            new IngressGate(switchScheduler, hopExchange, reservations::getInventory, owners),
+            new HopConfirmationTracker(
+                switchScheduler, hopExchange, reservations::getInventory, owners),
+            new VisibilityTracker(),
             hopExchange,
-            new IngressReporter(
-                switchScheduler,
-                flowCacheLag,
-                (slot, revision) ->
-                    toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
-                (slot, blocked) ->
-                    toStateThread.execute(
-                        () -> blockedIngressListener.onBlockedIngressChanged(slot, blocked))),
+            flowCacheLag,
+            (slot, revision) ->
+                toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
+            reservations::getLearnedLimit,
+            (switchIndex, kind, limit) ->
+                toStateThread.execute(
+                    () -> tableLimitListener.onTableLimitLearned(switchIndex, kind, limit)),
             (slot, pathRevision) ->
                 toStateThread.execute(() -> missingRuleListener.onRuleMissing(slot, pathRevision)),
             reservations::awaitsLostLabels,
@@ -125,10 +126,7 @@ public final class Southbound {
             ownedSwitches,
             sessions::onInventoryChanged,
             ruleBudget,
-            paths ->
-                switchScheduler.schedule(
-                    flowCacheLag.get().toNanos(),
-                    () -> toStateThread.execute(() -> stoppedPathListener.onPathsStopped(paths))));
+            paths -> toStateThread.execute(() -> stoppedPathListener.onPathsStopped(paths)));
   }
 
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */

@@ -5,14 +5,18 @@ import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.SwitchObserver;
+import org.netquorum.model.TableKind;
+import org.netquorum.model.TableLimitListener;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
-import org.netquorum.southbound.confirmation.IngressGate;
-import org.netquorum.southbound.confirmation.IngressReporter;
+import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
@@ -26,12 +30,21 @@ public record SwitchContext(
     MeterBurst meterBurst,
     Supplier<List<MeterBurst>> ownerMeterBursts,
     FencingReads fencingReads,
-    IngressGate ingressGate,
+    HopConfirmationTracker hopConfirmations,
+    VisibilityTracker visibility,
     HopExchange hopExchange,
-    IngressReporter ingressReporter,
+    Supplier<FlowCacheLag> clusterFlowCacheLag,
+    InstallListener installListener,
+    LearnedLimits learnedLimits,
+    TableLimitListener tableLimitListener,
     MissingRuleListener missingRuleListener,
     IntPredicate awaitsLostLabels,
     LostLabelListener lostLabelListener,
     SwitchObserver observer,
     DuplicateDetector duplicates,
-    SurplusRuleLimiter surplusRules) {}
+    SurplusRuleLimiter surplusRules) {
+  /** The learned limits in the replicated state. */
+  public interface LearnedLimits {
+    int get(int switchIndex, TableKind kind);
+  }
+}

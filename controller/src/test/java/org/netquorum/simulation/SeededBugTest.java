@@ -32,7 +32,7 @@ class SeededBugTest {
             ~ log.read(stateClass, key, callback); ~ callback.onComplete(true);
           MonotonicRevisions ~ LINK_FAILURE ~ read every record as not installed ~ reservation/request/ReservationReader \
             ~ view = new ReservationView(record, state.getInventory(), record.isConfirmed()) ~ view = new ReservationView(record, state.getInventory(), false)
-          LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressEntry \
+          LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressState \
             ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
             ~ Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1 ~ epochFloor + 1
@@ -50,11 +50,11 @@ class SeededBugTest {
             ~ excludedUncertain |= stale; ~ ;
           CorrectEgress ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/rules/RuleLayout \
             ~ path.labels()[hop + 1] ~ path.labels()[hop]
-          InstalledDelivery ~ LINK_FAILURE ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
+          InstalledDelivery ~ LINK_FAILURE ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
-          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/IngressGate \
+          InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
-          Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/CommandWriter \
+          Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/Reconciler \
             ~ GRACE_PERIOD_NANOS = TimeUnit.SECONDS ~ GRACE_PERIOD_NANOS = TimeUnit.DAYS
           ExactAdmission ~ LINK_FAILURE ~ leave the last Mbit/s unused ~ reservation/state/LinkBookings \
             ~ long freeMbps = getFreeMbps(link); ~ long freeMbps = getFreeMbps(link) - 1;

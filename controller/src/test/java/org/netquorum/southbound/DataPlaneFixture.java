@@ -22,6 +22,7 @@ import org.netquorum.model.Owner;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.BlockWriter;
 
@@ -59,6 +60,7 @@ public final class DataPlaneFixture {
 
   private final List<FakeController> controllers = new ArrayList<>();
   private final Map<Integer, List<Owner>> ownerHistory = new HashMap<>();
+  private final Map<Map.Entry<Integer, TableKind>, Integer> learnedLimits = new HashMap<>();
   private final BitSet usedSlots = new BitSet();
   private final BitSet appendedSlots = new BitSet();
   private final int[] appendedCountByLink = new int[DIRECTED_LINK_COUNT];
@@ -173,6 +175,16 @@ public final class DataPlaneFixture {
   public void connectAll() {
     for (FakeSwitch fake : switches) {
       controllers.stream().filter(c -> fake.findConnection(c) == null).forEach(fake::connect);
+    }
+  }
+
+  int getLearnedLimit(int switchIndex, TableKind kind) {
+    return learnedLimits.getOrDefault(Map.entry(switchIndex, kind), TableKind.NO_LIMIT);
+  }
+
+  void setLearnedLimit(int switchIndex, TableKind kind, int limit) {
+    if (!messageLoss.getAsBoolean()) {
+      learnedLimits.put(Map.entry(switchIndex, kind), limit);
     }
   }
 

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
@@ -39,6 +38,7 @@ import org.netquorum.model.StoppedPathListener.StoppedPath;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
+import org.netquorum.model.TableKind;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.southbound.wire.HopBatch;
@@ -79,7 +79,6 @@ public final class FakeController
 
   final Set<Integer> disconnectedIds = new HashSet<>();
   final Set<StoppedPath> stoppedPaths = new HashSet<>();
-  final Map<Integer, BlockedIngress> blockedIngressesBySlot = new HashMap<>();
   final Set<Integer> unlistedSwitches = new HashSet<>();
   final Map<Integer, int[]> listedLostLabels = new HashMap<>();
 
@@ -130,7 +129,7 @@ public final class FakeController
             this,
             this,
             fixture::retire,
-            (slot, blocked) -> blockedIngressesBySlot.compute(slot, (_, _) -> blocked),
+            fixture::setLearnedLimit,
             fixture::renewPath,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             stoppedPaths::addAll,
@@ -360,6 +359,11 @@ public final class FakeController
   @Override
   public boolean awaitsLostLabels(int switchIndex) {
     return unlistedSwitches.contains(switchIndex);
+  }
+
+  @Override
+  public int getLearnedLimit(int switchIndex, TableKind kind) {
+    return fixture.getLearnedLimit(switchIndex, kind);
   }
 
   @Override

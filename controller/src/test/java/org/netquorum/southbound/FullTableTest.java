@@ -2,7 +2,6 @@ package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
@@ -162,57 +161,9 @@ class FullTableTest {
     assertEquals(List.of(), other.executed);
   }
 
+  /** OUTAGE-64. */
   @Test
-  void blockedIngressReportsWhetherTheHopsOfItsInstalledPathAreConfirmed() {
-    int lostSlot = fixture.reserve(null, 1, 0, 1, 2);
-    int intactSlot = fixture.reserve(null, 1, 0, 3, 2);
-    awaitConvergence();
-    limitTable(fixture.getSwitch(1), 0);
-    limitTable(fixture.getSwitch(2), 2);
-    restartSwitch(fixture.getSwitch(1));
-    for (int slot : new int[] {lostSlot, intactSlot}) {
-      fixture.reroute(slot, 1, 0, 2);
-      fixture.events.runFor(500);
-      assertEquals(
-          slot == intactSlot,
-          fixture.getController(1).blockedIngressesBySlot.get(slot).areHopsConfirmed());
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void blockedIngressReportsTheLossAndRepairOfARuleOfItsEarlierPath(boolean isMeterRefused) {
-    int slot = fixture.reserve(null, 1, 0, 1, 2);
-    awaitConvergence();
-    if (isMeterRefused) {
-      source.refusal = command -> command instanceof AddMeter;
-    } else {
-      limitTable(fixture.getSwitch(2), 1);
-    }
-    fixture.reroute(slot, 2, 0, 3, 2);
-    fixture.events.runFor(500);
-    var blockedBySlot = fixture.getController(1).blockedIngressesBySlot;
-    assertTrue(blockedBySlot.get(slot).areHopsConfirmed());
-
-    fixture.messageLoss = () -> true;
-    limitTable(fixture.getSwitch(1), 0);
-    restartSwitch(fixture.getSwitch(1));
-    fixture.messageLoss = () -> false;
-    fixture.events.runFor(500);
-    assertFalse(blockedBySlot.get(slot).areHopsConfirmed());
-    assertEquals(List.of(0), blockedBySlot.get(slot).lostHops());
-    fixture.resize(slot, 3);
-    fixture.events.runFor(50);
-    assertFalse(blockedBySlot.get(slot).areHopsConfirmed());
-
-    limitTable(fixture.getSwitch(1), 1);
-    fixture.events.runFor(4500);
-    assertTrue(blockedBySlot.get(slot).areHopsConfirmed());
-  }
-
-  /** Asserts the symptom of the known issue OUTAGE-64. */
-  @Test
-  void unusedRulesOfBlockedMovesDisplaceConfirmedPathsAfterARestart() {
+  void unusedRulesOfBlockedMovesDisplaceNoConfirmedPathAfterARestart() {
     for (int count = 0; count < 20; count++) {
       fixture.reserve(null, 1, 0, 1, 2);
     }
@@ -222,11 +173,13 @@ class FullTableTest {
       fixture.reroute(slot, 2, 0, 3, 2);
     }
     fixture.events.runFor(1000);
-    assertEquals(10, collectSettledCookies().size());
+    Set<Long> expected = collectSettledCookies();
+    assertEquals(10, expected.size());
     limitTable(fixture.getSwitch(2), 20);
     restartSwitch(fixture.getSwitch(2));
     fixture.events.runFor(5000);
-    assertTrue(collectSettledCookies().size() < 10, "OUTAGE-64 is fixed");
+    assertEquals(expected, collectSettledCookies());
+    assertEquals(20, collectForwardingCookies(fixture.getSwitch(2)).size());
   }
 
   @Test

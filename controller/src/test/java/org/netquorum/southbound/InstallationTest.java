@@ -61,7 +61,7 @@ class InstallationTest {
   }
 
   @Test
-  void repairAndTakeoverKeepTheMetersOfAnotherWriter() {
+  void repairAndTakeoverKeepOnlyTheUnusedMetersBelowTheFirstId() {
     fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
     source.meterRates.put(5, 7000L);
@@ -71,7 +71,7 @@ class InstallationTest {
     fixture.assignOwner(0, 2);
     fixture.events.runFor(5000);
     assertEquals(7000L, source.meterRates.remove(5));
-    assertEquals(7000L, source.meterRates.remove(5000));
+    assertFalse(source.meterRates.containsKey(5000));
     awaitConvergence();
   }
 
@@ -281,15 +281,14 @@ class InstallationTest {
   }
 
   @Test
-  void reconciliationRepairsRulesAndKeepsTheirMetersWithForeignSettings() {
+  void reconciliationRepairsRulesAndTheirMetersWhateverTheSettings() {
     fixture.reserve(MATCH, 100, 0, 1, 2);
     awaitConvergence();
     addSurplusRulesAndMeters();
     source.meterRates.putAll(Map.of(101, 7L, 102, 7L));
     corruptTransitRuleAndChangeOwners();
     fixture.events.runFor(5000);
-    assertEquals(Map.of(101, 7L, 102, 7L, 103, 7000L, 105, 100_000L), source.meterRates);
-    source.meterRates.keySet().removeAll(Set.of(101, 102));
+    assertEquals(Map.of(101, 100_000L, 103, 7000L), source.meterRates);
     fixture.invariants.checkConverged();
   }
 
@@ -336,10 +335,10 @@ class InstallationTest {
     ingress.foreignMeterIds.add(3);
     upgraded.assignOwner(0, 2);
     upgraded.events.runFor(2000);
-    assertEquals(Map.of(2, 1500L, 3, 7000L), ingress.meterRates);
+    assertEquals(Map.of(3, 7000L), ingress.meterRates);
     upgraded.reserve(MATCH, 100, 0, 1);
     upgraded.events.runFor(100);
-    assertEquals(Map.of(1, 100_000L, 2, 1500L, 3, 7000L), ingress.meterRates);
+    assertEquals(Map.of(1, 100_000L, 3, 7000L), ingress.meterRates);
   }
 
   @Test

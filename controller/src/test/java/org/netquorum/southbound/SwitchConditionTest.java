@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
@@ -52,32 +51,6 @@ class SwitchConditionTest {
     assertConditionPersists("s2 REFUSED_RULE");
     faulty.refusal = _ -> false;
     assertConditionsAfter(3500);
-    fixture.invariants.checkConverged();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void ingressIsReportedBlockedOnlyWhileItsMoveIsRefused(boolean refusesMeter) {
-    int slot = fixture.reserve(null, 100, 2, 1);
-    fixture.events.runFor(100);
-    FakeSwitch refusingSwitch = refusesMeter ? faulty : fixture.getSwitch(1);
-    refusingSwitch.refusal =
-        command -> refusesMeter ? command instanceof AddMeter : command instanceof AddRule;
-    fixture.reroute(slot, 200, 2, 0, 1);
-    fixture.events.runFor(1000);
-    BlockedIngress blocked = owner.blockedIngressesBySlot.get(slot);
-    assertEquals(blocked.record().paths().getFirst().revision(), blocked.installedPathRevision());
-
-    fixture.assignOwner(2, 1);
-    fixture.events.runFor(1000);
-    assertNull(owner.blockedIngressesBySlot.get(slot));
-    assertEquals(
-        blocked.installedPathRevision(),
-        fixture.getController(1).blockedIngressesBySlot.get(slot).installedPathRevision());
-
-    refusingSwitch.refusal = _ -> false;
-    fixture.events.runFor(5000);
-    assertNull(fixture.getController(1).blockedIngressesBySlot.get(slot));
     fixture.invariants.checkConverged();
   }
 

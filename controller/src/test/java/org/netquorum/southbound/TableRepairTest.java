@@ -202,7 +202,7 @@ class TableRepairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"101, 2000, 0", "101, 100000, 600", "1, 2000, 600"})
+  @CsvSource({"101, 2000, 0", "101, 100000, 600", "6, 2000, 600"})
   void lowMeterThatAnotherWriterPutsIntoOurRuleIsKept(
       int previousFirstMeterId, long rateKbps, long burstKilobits) {
     fixture.previousFirstMeterId = previousFirstMeterId;

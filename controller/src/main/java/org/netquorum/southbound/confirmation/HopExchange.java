@@ -21,8 +21,8 @@ import org.netquorum.southbound.wire.HopQuery;
 import org.netquorum.southbound.wire.IdentityCheck;
 
 /**
- * Carries hop confirmations, losses, queries and identity checks, in one message per peer and
- * flush. The leader, which every owner reaches, relays the messages to a peer that does not answer.
+ * Carries hop confirmations, queries and identity checks, in one message per peer and flush. The
+ * leader, which every owner reaches, relays the messages to a peer that does not answer.
  */
 public final class HopExchange {
   private static final int MAX_BATCH_ITEM_COUNT = 8192;
@@ -46,8 +46,6 @@ public final class HopExchange {
     default void onConfirmed(HopId hop) {}
 
     default void onConfirmedEarly(EarlyConfirmation confirmation) {}
-
-    default void onLost(HopId hop) {}
   }
 
   private record Outgoing(int controllerId, HopBatch.Builder batch) {}
@@ -86,12 +84,6 @@ public final class HopExchange {
   public void sendConfirmation(HopRule hop) {
     getBatch(owners.getOwner(hop.source()).controllerId())
         .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
-  }
-
-  /** Tells the owner of the path's ingress that the rule of {@code hop} is lost and refused. */
-  public void sendLoss(HopRule hop) {
-    getBatch(owners.getOwner(hop.source()).controllerId())
-        .addLosses(createId(hop.slot(), hop.pathRevision(), hop.hop()));
   }
 
   /** Tells the owner of the path's ingress that {@code earlyRule} is installed. */
@@ -143,7 +135,6 @@ public final class HopExchange {
     if (batch == null
         || batch.getConfirmationsCount()
                 + batch.getEarlyConfirmationsCount()
-                + batch.getLossesCount()
                 + batch.getQueriesCount()
                 + batch.getIdentityChecksCount()
             == MAX_BATCH_ITEM_COUNT) {
@@ -184,9 +175,6 @@ public final class HopExchange {
     for (HopId hop : batch.getConfirmationsList()) {
       validateHopIndex(hop.getIndex());
     }
-    for (HopId hop : batch.getLossesList()) {
-      validateHopIndex(hop.getIndex());
-    }
     for (EarlyConfirmation confirmation : batch.getEarlyConfirmationsList()) {
       validateHopIndex(confirmation.getIndex());
     }
@@ -219,7 +207,6 @@ public final class HopExchange {
   private void handleBatch(int senderId, HopBatch batch) {
     batch.getConfirmationsList().forEach(listener::onConfirmed);
     batch.getEarlyConfirmationsList().forEach(listener::onConfirmedEarly);
-    batch.getLossesList().forEach(listener::onLost);
     batch.getIdentityChecksList().forEach(check -> identityReceiver.accept(check, senderId));
     for (HopQuery query : batch.getQueriesList()) {
       if (installedTest.test(query)) {

@@ -1,4 +1,7 @@
-/** Carries the confirmations of hops to the ingress owner, whose ingress rule waits for them. */
+/**
+ * Knows what an ingress waits for: the confirmations of its hops, the visibility of its record, and
+ * the revalidation of its flow cache.
+ */
 @NullMarked
 package org.netquorum.southbound.confirmation;
 

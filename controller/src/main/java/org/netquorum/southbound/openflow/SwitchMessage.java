@@ -39,6 +39,7 @@ public sealed interface SwitchMessage {
     private static final int BAD_REQUEST = 1;
     private static final int BAD_ACTION = 2;
     private static final int BAD_MATCH = 4;
+    private static final int FLOW_MOD_FAILED = 5;
     private static final int ROLE_REQUEST_FAILED = 11;
     private static final int METER_MOD_FAILED = 12;
 
@@ -64,9 +65,10 @@ public sealed interface SwitchMessage {
       return type == ROLE_REQUEST_FAILED && code == 0;
     }
 
-    /** OFPMMFC_INVALID_METER, which refuses the addition of a meter whose id is too high. */
-    public boolean isInvalidMeter() {
-      return type == METER_MOD_FAILED && code == 2;
+    /** OFPFMFC_TABLE_FULL, OFPMMFC_OUT_OF_METERS, or OFPMMFC_INVALID_METER for too high an id. */
+    public boolean isTableFull() {
+      return (type == FLOW_MOD_FAILED && code == 1)
+          || (type == METER_MOD_FAILED && (code == 2 || code == 10));
     }
 
     /** OFPMMFC_METER_EXISTS, OFPMMFC_INVALID_METER or OFPMMFC_UNKNOWN_METER. */

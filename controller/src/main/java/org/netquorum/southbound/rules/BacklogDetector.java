@@ -23,6 +23,10 @@ final class BacklogDetector {
     this.owned = owned;
   }
 
+  void close() {
+    owned.clearCondition(COMMAND_BACKLOG);
+  }
+
   void onDequeued() {
     dequeuedCount++;
   }

@@ -2,7 +2,9 @@ package org.netquorum.southbound.rules;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ final class FirstHopStopper {
   /** The time at which each record with an owned first hop was first seen inactive. */
   private final Int2LongLinkedOpenHashMap startNanosBySlot = new Int2LongLinkedOpenHashMap();
 
-  /** The switch thread calls {@code listener}, which must await the switch's flow cache. */
+  /** The switch thread calls {@code listener}. */
   FirstHopStopper(
       Scheduler scheduler,
       ReplicatedLog log,
@@ -133,16 +135,15 @@ final class FirstHopStopper {
   }
 
   private void stopHops(List<FirstHop> hops) {
-    List<StoppedPath> stopped = new ArrayList<>();
+    Map<RuleTable, List<StoppedPath>> stoppedByTable = new LinkedHashMap<>();
     for (FirstHop hop : hops) {
       RuleTable table = switches.getRules(hop.switchIndex());
       table.removeHop(hop.key());
       if (hop.path() != null && table.isHopAbsent(hop.key())) {
-        stopped.add(hop.path());
+        stoppedByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(hop.path());
       }
     }
-    if (!stopped.isEmpty()) {
-      listener.onPathsStopped(stopped);
-    }
+    stoppedByTable.forEach(
+        (table, paths) -> table.runWhenRevalidated(() -> listener.onPathsStopped(paths)));
   }
 }

@@ -42,7 +42,8 @@ public final class ForeignRuleAudit {
     remainingTicks = PERIOD_TICKS - owned.getIndex() % PERIOD_TICKS;
   }
 
-  public void setListedRules(List<FlowRule> rules) {
+  public void setListedRules(List<FlowRule> listedRules) {
+    List<FlowRule> rules = listedRules.stream().filter(rule -> !rule.isOwn()).toList();
     listedCount = rules.size();
     foreignCount = listedCount;
     candidates =
@@ -105,14 +106,6 @@ public final class ForeignRuleAudit {
       }
       candidateIndex = (candidateIndex + 1) % candidates.size();
     }
-    FlowRule uncovered = owned.getRules().getMplsDrop().getUncoveredRule();
-    if (uncovered == null) {
-      owned.clearCondition(SwitchCondition.FOREIGN_RULE);
-    } else {
-      owned.raiseCondition(
-          SwitchCondition.FOREIGN_RULE,
-          "has a rule of another writer that can forward unknown labels: priority %d, cookie 0x%x"
-              .formatted(uncovered.priority(), uncovered.cookie()));
-    }
+    owned.clearCondition(SwitchCondition.FOREIGN_RULE);
   }
 }

@@ -2,11 +2,8 @@ package org.netquorum.southbound.rules;
 
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.confirmation.HopExchange;
-import org.netquorum.southbound.openflow.ControllerMessage;
-import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
-import org.netquorum.southbound.openflow.ControllerMessage.Command;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.wire.HopId;
 
 /**
@@ -15,42 +12,34 @@ import org.netquorum.southbound.wire.HopId;
  * <p>An early rule keeps the match until its log entry is decided, even against a committed rule,
  * because an ingress may rely on its confirmation.
  */
-final class HopEntry extends TableEntry {
-  /** What the switch is known to hold for the match. */
-  private enum Content {
-    NO_RULE,
-    TARGET_RULE,
-    /** Forwards as the target rule does, in the format of an earlier release. */
-    LEGACY_RULE,
-    OTHER_RULE
-  }
-
-  private final RuleTable table;
+final class HopEntry extends RuleEntry {
   private final long key;
   private @Nullable HopRule committed;
   private @Nullable EarlyRule earlyRule;
-  private Content content = Content.NO_RULE;
-  private boolean confirmationDue;
+  private EntryPriority priority = EntryPriority.NEW;
+  private boolean isConfirmationDue;
+  private boolean isEarlyRuleConfirmed;
 
-  /** Whether the committed rule was confirmed, by this owner or an earlier one. */
-  private boolean mayCarryTraffic;
+  /** The installed rule, in this compact form if it was a desired one. */
+  private @Nullable HopRule installedHop;
 
-  private boolean isInterrupted;
-  private boolean earlyRuleConfirmed;
+  private @Nullable FlowRule otherInstalledRule;
 
   HopEntry(RuleTable table, long key) {
-    this.table = table;
+    super(table);
     this.key = key;
   }
 
-  /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
-  void setCommitted(@Nullable HopRule rule, boolean awaited, boolean isInterrupted) {
-    this.isInterrupted = isInterrupted;
-    HopRule previousTarget = getTarget();
+  void setCommitted(@Nullable HopRule rule, EntryPriority rulePriority) {
     committed = rule;
-    mayCarryTraffic = !awaited;
-    confirmationDue = awaited && !(earlyRuleConfirmed && isEarlyRuleCommitted());
-    updateContent(previousTarget);
+    priority = rulePriority;
+    isConfirmationDue =
+        priority != EntryPriority.CONFIRMED && !(isEarlyRuleConfirmed && isEarlyRuleCommitted());
+  }
+
+  /** The log has the confirmation of the rule's path. */
+  void markConfirmed() {
+    setCommitted(committed, EntryPriority.CONFIRMED);
   }
 
   @Nullable EarlyRule getEarlyRule() {
@@ -58,60 +47,8 @@ final class HopEntry extends TableEntry {
   }
 
   void setEarlyRule(@Nullable EarlyRule rule) {
-    HopRule previousTarget = getTarget();
     earlyRule = rule;
-    earlyRuleConfirmed = false;
-    updateContent(previousTarget);
-  }
-
-  void setInstalled(FlowRule rule) {
-    HopRule target = getTarget();
-    if (target != null && createRule(target).equals(rule)) {
-      content = Content.TARGET_RULE;
-    } else if (target != null && createRule(target).equals(table.getPipeline().convertRule(rule))) {
-      content = Content.LEGACY_RULE;
-    } else {
-      content = Content.OTHER_RULE;
-    }
-  }
-
-  @Override
-  boolean hasInstalledRule() {
-    return content != Content.NO_RULE;
-  }
-
-  @Override
-  @Nullable FlowRule getInstalledRule() {
-    HopRule target = getTarget();
-    return target != null && content == Content.TARGET_RULE ? createRule(target) : null;
-  }
-
-  @Override
-  boolean needsCookie(long createdRevision) {
-    HopRule target = getTarget();
-    return target != null && createRule(target).hasCookieOf(createdRevision);
-  }
-
-  @Override
-  boolean isUrgent() {
-    return committed != null && (mayCarryTraffic || (isPromoted && isInterrupted));
-  }
-
-  @Override
-  boolean isInterrupted() {
-    return isInterrupted;
-  }
-
-  @Override
-  boolean needsGracePeriod() {
-    return getTarget() == null && hasInstalledRule();
-  }
-
-  /** Forgets the state of the switch. */
-  void reset() {
-    stage = Stage.IDLE;
-    isPromoted = false;
-    content = Content.NO_RULE;
+    isEarlyRuleConfirmed = false;
   }
 
   /** Returns the rule that the switch must hold, or null if it must hold none. */
@@ -119,84 +56,114 @@ final class HopEntry extends TableEntry {
     return earlyRule == null ? committed : earlyRule.rule();
   }
 
-  boolean isInstalled(HopId hop) {
-    return committed != null
-        && stage != Stage.IN_FLIGHT
-        && stage != Stage.DELETING
-        && committed.slot() == hop.getSlot()
-        && committed.pathRevision() == hop.getPathRevision()
-        && holdsCommittedRule();
+  @Override
+  boolean isClaimed() {
+    return getTarget() != null;
   }
 
   @Override
-  @Nullable Command getNextCommand() {
+  void remove() {
+    table.removeHopEntry(key, this);
+  }
+
+  @Override
+  boolean hasInstalledRule() {
+    return installedHop != null || otherInstalledRule != null;
+  }
+
+  @Override
+  @Nullable FlowRule getInstalledRule() {
+    return installedHop == null ? otherInstalledRule : createRule(installedHop);
+  }
+
+  @Override
+  void setInstalledRule(@Nullable FlowRule rule) {
     HopRule target = getTarget();
-    HopExchange exchange = table.getContext().hopExchange();
+    installedHop =
+        rule != null && target != null && createRule(target).equals(rule) ? target : null;
+    otherInstalledRule = installedHop == null ? rule : null;
+  }
+
+  @Override
+  EntryPriority getPriority() {
+    return priority;
+  }
+
+  @Override
+  Deletion getDeletion() {
+    return !isClaimed() && hasInstalledRule() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;
+  }
+
+  boolean isInstalled(HopId hop) {
+    return committed != null
+        && stage != Stage.IN_FLIGHT
+        && committed.slot() == hop.getSlot()
+        && committed.pathRevision() == hop.getPathRevision()
+        && (earlyRule == null || isEarlyRuleCommitted())
+        && holdsRule(committed)
+        && table.getStaticRules().awaitRules(this);
+  }
+
+  @Override
+  @Nullable DesiredState update() {
+    HopRule target = getTarget();
     if (target == null) {
-      if (hasInstalledRule()) {
-        return new ControllerMessage.DeleteRule(Pipeline.getKey(HopRule.createMatch(key)));
-      }
-      table.removeHopEntry(key, this);
-    } else if (content != Content.TARGET_RULE) {
-      return new AddRule(createRule(target));
-    } else if (committed != null && holdsCommittedRule()) {
-      mayCarryTraffic = true;
-      if (confirmationDue) {
-        confirmationDue = false;
-        exchange.sendConfirmation(committed);
-      }
-    } else if (earlyRule != null && !earlyRuleConfirmed) {
-      earlyRuleConfirmed = true;
-      exchange.sendEarlyConfirmation(earlyRule);
+      return DesiredState.EMPTY;
+    }
+    if (!holdsRule(target)) {
+      return DesiredState.of(createRule(target));
+    }
+    installedHop = target;
+    otherInstalledRule = null;
+    if (table.getStaticRules().awaitRules(this)) {
+      sendConfirmation();
     }
     return null;
   }
 
-  @Override
-  void onSucceeded(Command command) {
-    if (command instanceof AddRule add) {
-      setInstalled(add.rule());
-    } else {
-      content = Content.NO_RULE;
-    }
-  }
-
-  @Override
-  boolean onRefused() {
-    if (committed != null && (content == Content.NO_RULE || content == Content.OTHER_RULE)) {
-      table
-          .getContext()
-          .missingRuleListener()
-          .onRuleMissing(committed.slot(), committed.pathRevision());
-      if (mayCarryTraffic) {
-        table.getContext().hopExchange().sendLoss(committed);
-      }
-    }
-    return false;
+  private boolean holdsRule(HopRule rule) {
+    return rule.equals(installedHop)
+        || (hasInstalledRule() && createRule(rule).equals(getInstalledRule()));
   }
 
   private FlowRule createRule(HopRule rule) {
     return rule.toFlowRule(table.getPipeline());
   }
 
-  private boolean holdsCommittedRule() {
-    return content == Content.TARGET_RULE && (earlyRule == null || isEarlyRuleCommitted());
+  @Override
+  boolean needsRule(FlowKey removedKey, long cookie) {
+    HopRule target = getTarget();
+    return target != null && FlowRule.createCookie(target.createdRevision()) == cookie;
+  }
+
+  private void sendConfirmation() {
+    HopExchange exchange = table.getContext().hopExchange();
+    if (committed != null && (earlyRule == null || isEarlyRuleCommitted())) {
+      if (isConfirmationDue) {
+        isConfirmationDue = false;
+        exchange.sendConfirmation(committed);
+      }
+    } else if (earlyRule != null && !isEarlyRuleConfirmed) {
+      isEarlyRuleConfirmed = true;
+      exchange.sendEarlyConfirmation(earlyRule);
+    }
+  }
+
+  @Override
+  void onRefused(TableChange change, boolean isFinal) {
+    FlowRule installed = getInstalledRule();
+    if (isFinal
+        && committed != null
+        && (installed == null
+            || !createRule(committed).equals(table.getPipeline().convertRule(installed)))) {
+      table
+          .getContext()
+          .missingRuleListener()
+          .onRuleMissing(committed.slot(), committed.pathRevision());
+    }
   }
 
   private boolean isEarlyRuleCommitted() {
-    return committed != null
-        && earlyRule != null
-        && committed.pathRevision() == earlyRule.rule().pathRevision()
-        && committed.hop() == earlyRule.rule().hop()
-        && createRule(committed).equals(createRule(earlyRule.rule()));
-  }
-
-  private void updateContent(@Nullable HopRule previousTarget) {
-    if (previousTarget != null && content == Content.TARGET_RULE) {
-      setInstalled(createRule(previousTarget));
-    } else if (previousTarget != null && content == Content.LEGACY_RULE) {
-      setInstalled(createRule(previousTarget));
-      content = content == Content.TARGET_RULE ? Content.LEGACY_RULE : content;
-    }
+    return committed != null && earlyRule != null && committed.equals(earlyRule.rule());
   }
 }

@@ -1,121 +1,178 @@
 package org.netquorum.southbound.rules;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.rules.TableEntry.Deletion;
 
-/** The meters that a switch is known to hold, and the allocation of their ids. */
+/**
+ * Our meters on one switch, and the allocation of their ids. Deleting a meter also deletes its
+ * rules, so a meter is deleted only after its last reference, and its id reused only after that.
+ */
 final class MeterTable {
-  /** The rate of a meter that the switch does not hold. */
+  /** The rate of a meter that the switch does not hold, or that is not ours. */
   static final long ABSENT = -1;
 
-  /** Above every id that {@link #allocate} can reach; keeps foreign ids out of the bit set. */
+  /** Above every id that {@link #findFreeId} can reach; keeps foreign ids out of the bit set. */
   private static final int ID_LIMIT = 1 << 23;
 
-  private final Int2LongOpenHashMap ratesKbps = new Int2LongOpenHashMap(0);
-  private final IntSet idsWithOtherBurst = new IntOpenHashSet(0);
+  private final class Meter extends TableEntry {
+    final int id;
+    long rateKbps = ABSENT;
+    boolean hasOtherBurst;
+    int referenceCount;
+    Deletion deletion = Deletion.NONE;
 
-  /** Meters of other writers. They count as absent, so no command names them. */
-  private final IntSet foreignIds = new IntOpenHashSet(0);
+    Meter(int id) {
+      this.id = id;
+    }
 
-  /** Meters that await their deletion, and that no new rule of ours may use. */
-  private final IntSet releasedIds = new IntOpenHashSet(0);
+    @Override
+    Deletion getDeletion() {
+      return deletion;
+    }
 
+    @Override
+    @Nullable TableChange findNextChange() {
+      return deletion == Deletion.NONE || wasAttempted(TableChange.Step.METER)
+          ? null
+          : new TableChange(TableChange.Step.METER, new DeleteMeter(id), -1);
+    }
+
+    @Override
+    void onSucceeded(TableChange change) {
+      deletion = Deletion.NONE;
+      heldCount--;
+      freeId(id);
+    }
+  }
+
+  private final RuleTable table;
   private final int firstId;
   private final MeterBurst burst;
+  private final Int2ObjectOpenHashMap<Meter> metersById = new Int2ObjectOpenHashMap<>(0);
 
   /** Bit {@code n} stands for the id {@code firstId + n}. */
   private final BitSet usedIds = new BitSet(0);
 
-  /** The ids below {@code firstId} belong to other writers. */
-  MeterTable(int firstId, MeterBurst burst) {
-    this.firstId = firstId;
-    this.burst = burst;
+  private int heldCount;
+
+  MeterTable(RuleTable table) {
+    this.table = table;
+    firstId = table.getContext().firstMeterId().getAsInt();
+    burst = table.getContext().meterBurst();
   }
 
-  void addForeignMeter(int meterId) {
-    foreignIds.add(meterId);
-    setUsed(meterId, true);
-  }
-
-  private boolean hasConfiguredBurst(SwitchMessage.Meter meter) {
-    return meter.burstKilobits() == burst.computeKilobits(meter.rateKbps());
-  }
-
+  /** The lower ids belong to other writers. */
   boolean isAllocatable(int meterId) {
     return meterId >= firstId && meterId < ID_LIMIT;
   }
 
-  /** Reserves the lowest free id. */
-  int allocate() {
-    int meterId = firstId + usedIds.nextClearBit(0);
-    setUsed(meterId, true);
-    return meterId;
+  int findFreeId() {
+    return firstId + usedIds.nextClearBit(0);
   }
 
-  /** Returns false if the meter was already released. */
-  boolean markReleased(int meterId) {
-    return releasedIds.add(meterId);
+  /** The id 0 stands for no meter. */
+  void addReference(int meterId) {
+    if (meterId != 0) {
+      getMeter(meterId).referenceCount++;
+    }
   }
 
-  boolean isReleased(int meterId) {
-    return releasedIds.contains(meterId);
+  /** Another writer can put one meter into several of our rules. */
+  boolean isShared(int meterId) {
+    Meter meter = metersById.get(meterId);
+    return meter != null && meter.referenceCount > 1;
   }
 
-  void free(int meterId) {
-    releasedIds.remove(meterId);
-    ratesKbps.remove(meterId);
-    idsWithOtherBurst.remove(meterId);
-    setUsed(meterId, foreignIds.contains(meterId));
+  void removeReference(int meterId, Deletion deletion) {
+    if (meterId != 0 && --getMeter(meterId).referenceCount == 0) {
+      delete(getMeter(meterId), deletion);
+    }
+  }
+
+  /** Deletes the listed meters that no listed rule uses. */
+  void deleteUnreferenced() {
+    for (Meter meter : List.copyOf(metersById.values())) {
+      if (meter.referenceCount == 0) {
+        delete(meter, Deletion.AFTER_GRACE_PERIOD);
+      }
+    }
+  }
+
+  private void delete(Meter meter, Deletion deletion) {
+    if (meter.rateKbps == ABSENT) {
+      freeId(meter.id);
+      return;
+    }
+    meter.deletion = deletion;
+    if (deletion == Deletion.AT_ONCE) {
+      table.enqueue(meter);
+    } else {
+      // Cached flows must not lose their meter, or get that of another reservation.
+      table.enqueueAfterRevalidation(meter);
+    }
+  }
+
+  private Meter getMeter(int meterId) {
+    if (isAllocatable(meterId)) {
+      usedIds.set(meterId - firstId);
+    }
+    return metersById.computeIfAbsent(meterId, Meter::new);
+  }
+
+  private void freeId(int meterId) {
+    metersById.remove(meterId);
+    if (isAllocatable(meterId)) {
+      usedIds.clear(meterId - firstId);
+    }
   }
 
   int getMeterCount() {
-    return ratesKbps.size();
+    return heldCount;
   }
 
   int[] listMeterIds() {
-    return ratesKbps.keySet().toIntArray();
+    return metersById.keySet().intStream().filter(id -> getRate(id) != ABSENT).toArray();
   }
 
   long getRate(int meterId) {
-    return ratesKbps.getOrDefault(meterId, ABSENT);
+    Meter meter = metersById.get(meterId);
+    return meter == null ? ABSENT : meter.rateKbps;
   }
 
   /** Returns whether the meter has {@code rateKbps} and the configured burst. */
   boolean isConfigured(int meterId, long rateKbps) {
-    return getRate(meterId) == rateKbps && !idsWithOtherBurst.contains(meterId);
-  }
-
-  boolean hasOtherBurst(int meterId) {
-    return idsWithOtherBurst.contains(meterId);
+    Meter meter = metersById.get(meterId);
+    return meter != null && meter.rateKbps == rateKbps && !meter.hasOtherBurst;
   }
 
   /** Returns whether a listed meter agrees with this table. */
-  boolean containsMeter(SwitchMessage.Meter meter) {
-    return getRate(meter.meterId()) == meter.rateKbps()
-        && hasConfiguredBurst(meter) != idsWithOtherBurst.contains(meter.meterId());
+  boolean containsMeter(SwitchMessage.Meter listed) {
+    Meter meter = metersById.get(listed.meterId());
+    return meter != null
+        && meter.rateKbps == listed.rateKbps()
+        && meter.hasOtherBurst == hasOtherBurst(listed);
   }
 
-  void addListedMeter(SwitchMessage.Meter meter) {
-    setRate(meter.meterId(), meter.rateKbps());
-    if (!hasConfiguredBurst(meter)) {
-      idsWithOtherBurst.add(meter.meterId());
-    }
+  private boolean hasOtherBurst(SwitchMessage.Meter listed) {
+    return listed.burstKilobits() != burst.computeKilobits(listed.rateKbps());
+  }
+
+  void addListedMeter(SwitchMessage.Meter listed) {
+    setRate(listed.meterId(), listed.rateKbps());
+    getMeter(listed.meterId()).hasOtherBurst = hasOtherBurst(listed);
   }
 
   /** Records a meter that was written with the configured burst. */
   void setRate(int meterId, long rateKbps) {
-    ratesKbps.put(meterId, rateKbps);
-    idsWithOtherBurst.remove(meterId);
-    setUsed(meterId, true);
-  }
-
-  private void setUsed(int meterId, boolean used) {
-    if (isAllocatable(meterId)) {
-      usedIds.set(meterId - firstId, used);
-    }
+    Meter meter = getMeter(meterId);
+    heldCount += meter.rateKbps == ABSENT ? 1 : 0;
+    meter.rateKbps = rateKbps;
+    meter.hasOtherBurst = false;
   }
 }

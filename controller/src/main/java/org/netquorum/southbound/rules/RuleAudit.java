@@ -3,7 +3,6 @@ package org.netquorum.southbound.rules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,10 @@ public final class RuleAudit {
   private final SwitchSession session;
   private final RuleTable rules;
   private final ForeignRuleAudit foreignAudit;
-  private List<FlowRule> foreignRules = new ArrayList<>();
+
+  /** The foreign rules, and ours that belong to no reservation. */
+  private List<FlowRule> listedRules = new ArrayList<>();
+
   private int remainingTicks;
   private int requestXid = SwitchSession.NO_XID;
   private final ArrayDeque<RulePage> smallPages = new ArrayDeque<>(0);
@@ -43,9 +45,6 @@ public final class RuleAudit {
 
   /** The rules that were installed at the first request, and that no reply has listed yet. */
   private Set<FlowRule> unlistedRules = Set.of();
-
-  private Set<Integer> expectedMplsDropPriorities = Set.of();
-  private final Set<Integer> listedMplsDropPriorities = new HashSet<>();
 
   public RuleAudit(
       SwitchSession session, RuleTable rules, ForeignRuleAudit foreignAudit, int switchIndex) {
@@ -81,7 +80,6 @@ public final class RuleAudit {
     // Foreign rules may share one cookie, which no page can divide.
     includesForeignRules = hasFewForeignRules || foreignAudit.hasCountChanged();
     unlistedRules = rules.collectInstalledRules();
-    expectedMplsDropPriorities = rules.getMplsDrop().copyInstalledPriorities();
     int pageCount = 1;
     while (pageCount < MAX_PAGE_COUNT && computeLargestPageSize(pageCount) > PAGE_RULE_COUNT) {
       pageCount *= 2;
@@ -141,13 +139,12 @@ public final class RuleAudit {
     }
     TableContents page = new TableContents();
     page.add(part, _ -> true);
-    if (!page.unrecognizedRules.isEmpty() || !page.rules.stream().allMatch(rules::isKnownRule)) {
+    if (!page.rules.stream().map(FlowRule::getKey).allMatch(rules::isKnownRule)) {
       return true;
     }
     page.rules.forEach(unlistedRules::remove);
-    foreignRules.addAll(page.foreignRules);
-    listedMplsDropPriorities.addAll(page.mplsDropPriorities);
-    if (foreignRules.size() > TableContents.MAX_ENTRY_COUNT) {
+    listedRules.addAll(page.listStaticRuleInputs());
+    if (listedRules.size() > TableContents.MAX_ENTRY_COUNT) {
       return true;
     }
     if (!part.last()) {
@@ -164,15 +161,11 @@ public final class RuleAudit {
       return false;
     }
     if (includesForeignRules) {
-      rules.updateMplsDrop(foreignRules);
-      foreignAudit.setListedRules(foreignRules);
+      rules.setListedRules(listedRules);
+      foreignAudit.setListedRules(listedRules);
     }
     // Our own commands may have changed a rule before its page.
-    boolean differs =
-        unlistedRules.stream().anyMatch(rules::isInstalled)
-            || (!expectedMplsDropPriorities.equals(listedMplsDropPriorities)
-                && expectedMplsDropPriorities.equals(
-                    rules.getMplsDrop().copyInstalledPriorities()));
+    boolean differs = unlistedRules.stream().anyMatch(rules::isInstalled);
     clearListing();
     return differs;
   }
@@ -182,8 +175,7 @@ public final class RuleAudit {
     splitter = null;
     smallPages.clear();
     largePages.clear();
-    listedMplsDropPriorities.clear();
-    foreignRules = new ArrayList<>();
+    listedRules = new ArrayList<>();
     unlistedRules = Set.of();
   }
 }

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
@@ -14,6 +14,7 @@ import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
@@ -30,7 +31,7 @@ import org.netquorum.southbound.session.Takeover;
  * reservation change, and never writes a committed rule that its successor's state lacks.
  */
 public final class RuleFeed implements ReservationTable.Listener {
-  private static final int SLOTS_PER_SCAN_TASK = 8192;
+  private static final int RECORDS_PER_SCAN_TASK = 2048;
   private static final long ROTATION_PERIOD_NANOS = 500_000_000L;
 
   private final Scheduler scheduler;
@@ -184,22 +185,24 @@ public final class RuleFeed implements ReservationTable.Listener {
     unscanned.stream()
         .forEach(index -> scanning.setSelected(reservations.getInventory(), index, true));
     unscanned = new BitSet();
-    scanSlots(0, reservations.getSlotLimit());
+    BitSet slots = new BitSet();
+    ReservationIndex index = reservations.getIndex();
+    scanning.switches.stream().forEach(source -> index.forEachFromSwitch(source, slots::set));
+    scanning.incomingLinks.stream().forEach(link -> index.forEachOnLink(link, slots::set));
+    scanSlots(slots.stream().iterator());
   }
 
   /** Sends the existing records in short tasks; concurrent changes arrive through the listener. */
-  private void scanSlots(int startSlot, int slotCount) {
-    int endSlot = Math.min(slotCount, startSlot + SLOTS_PER_SCAN_TASK);
-    IntPredicate sources = scanning.switches::get;
-    IntPredicate links = scanning.incomingLinks::get;
-    for (int slot = startSlot; slot < endSlot && !scanning.switches.isEmpty(); slot++) {
-      if (reservations.usesAny(slot, sources, links)) {
-        sendAdditions(null, Objects.requireNonNull(reservations.getRecord(slot)), scanning);
+  private void scanSlots(PrimitiveIterator.OfInt slots) {
+    for (int count = 0; count < RECORDS_PER_SCAN_TASK && slots.hasNext(); count++) {
+      ReservationRecord record = reservations.getRecord(slots.nextInt());
+      if (record != null) {
+        sendAdditions(null, record, scanning);
       }
     }
-    if (endSlot < slotCount) {
+    if (slots.hasNext() && !scanning.switches.isEmpty()) {
       // A timer, unlike execute, lets the event loop poll its sockets between two tasks.
-      scheduler.schedule(1, () -> scanSlots(endSlot, slotCount));
+      scheduler.schedule(1, () -> scanSlots(slots));
       return;
     }
     int[] scanned = scanning.switches.stream().toArray();
@@ -232,54 +235,63 @@ public final class RuleFeed implements ReservationTable.Listener {
       toSwitchThread.execute(
           () -> switches.getRules(before.demand().source()).removeIngress(before));
     }
-    Inventory inventory = reservations.getInventory();
     for (PathVersion path : before.paths()) {
-      if (isTruncated(before, path)
-          || (isSameReservation(before, after) && hasHopRules(after, path))) {
-        continue;
+      if (!isTruncated(before, path)
+          && !(isSameReservation(before, after) && hasHopRules(after, path))) {
+        forEachOwnedHop(path, RuleTable::removeHop);
       }
-      for (int hop = 0; hop < path.links().length; hop++) {
-        int link = path.links()[hop];
-        if (owned.incomingLinks.get(link)) {
-          int switchIndex = inventory.getTarget(link);
-          long key = RuleLayout.getHopKey(inventory, link, path.labels()[hop]);
-          toSwitchThread.execute(() -> switches.getRules(switchIndex).removeHop(key));
-        }
+    }
+  }
+
+  /** Runs {@code action} on the switch thread with the table and the key of each owned hop. */
+  private void forEachOwnedHop(PathVersion path, ObjLongConsumer<RuleTable> action) {
+    Inventory inventory = reservations.getInventory();
+    for (int hop = 0; hop < path.links().length; hop++) {
+      int link = path.links()[hop];
+      if (owned.incomingLinks.get(link)) {
+        int switchIndex = inventory.getTarget(link);
+        long key = RuleLayout.getHopKey(inventory, link, path.labels()[hop]);
+        toSwitchThread.execute(() -> action.accept(switches.getRules(switchIndex), key));
       }
     }
   }
 
   private void sendAdditions(
       @Nullable ReservationRecord before, ReservationRecord after, SwitchSelection selection) {
-    Inventory inventory = reservations.getInventory();
     int source = after.demand().source();
     for (PathVersion path : after.paths()) {
-      if (isTruncated(after, path) || (isSameReservation(after, before) && hasPath(before, path))) {
+      if (isTruncated(after, path)) {
         continue;
       }
-      for (int hop = 0; hop < path.links().length; hop++) {
-        if (!selection.incomingLinks.get(path.links()[hop])) {
-          continue;
-        }
-        if (hop == 0 && after.canStopPath(path.revision())) {
-          // The previous owner may have reported this rule as deleted.
-          firstHops.addSlot(after.slot());
-        } else {
-          int switchIndex = inventory.getTarget(path.links()[hop]);
-          HopRule rule = RuleLayout.getHopRule(inventory, after, path, hop);
-          boolean awaited = path.revision() > after.confirmedRevision();
-          boolean isInterrupted =
-              TableEntry.hasLostConfirmation(after)
-                  && path.revision() == after.paths().getLast().revision();
-          toSwitchThread.execute(
-              () -> switches.getRules(switchIndex).putHop(rule, awaited, isInterrupted));
-        }
+      if (before == null || !isSameReservation(after, before) || !hasPath(before, path)) {
+        sendHops(after, path, selection);
+      } else if (before.confirmedRevision() < path.revision()
+          && path.revision() <= after.confirmedRevision()) {
+        forEachOwnedHop(path, RuleTable::markHopConfirmed);
       }
     }
     if (selection.switches.get(source)) {
       awaitVisibility(after.modifiedIndex());
       long appliedTerm = log.getAppliedTerm();
       toSwitchThread.execute(() -> switches.putIngress(after, appliedTerm));
+    }
+  }
+
+  private void sendHops(ReservationRecord record, PathVersion path, SwitchSelection selection) {
+    Inventory inventory = reservations.getInventory();
+    EntryPriority priority = EntryPriority.of(record, path);
+    for (int hop = 0; hop < path.links().length; hop++) {
+      if (!selection.incomingLinks.get(path.links()[hop])) {
+        continue;
+      }
+      if (hop == 0 && record.canStopPath(path.revision())) {
+        // The previous owner may have reported this rule as deleted.
+        firstHops.addSlot(record.slot());
+      } else {
+        int switchIndex = inventory.getTarget(path.links()[hop]);
+        HopRule rule = RuleLayout.getHopRule(inventory, record, path, hop);
+        toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule, priority));
+      }
     }
   }
 

@@ -1,8 +1,11 @@
 package org.netquorum.southbound.rules;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,78 +13,101 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchContext;
-import org.netquorum.southbound.confirmation.IngressGate;
-import org.netquorum.southbound.openflow.ControllerMessage;
-import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.confirmation.FlowCache;
+import org.netquorum.southbound.confirmation.RevalidationTracker;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.rules.TableEntry.Stage;
 import org.netquorum.southbound.wire.HopId;
 
 /**
- * The expected rules of one owned switch and, while a writer is attached, the rules that the switch
- * is known to hold. Nothing is written or confirmed without a writer.
+ * The entries of one owned switch. What they desire outlasts connections. What the switch holds is
+ * known only while a {@link Reconciler} is attached, and nothing is written or confirmed without.
  */
 public final class RuleTable {
+  /** What is valid from one listing until the next. */
+  private record Attachment(
+      Reconciler reconciler,
+      Pipeline pipeline,
+      FlowCache cache,
+      RevalidationTracker revalidations,
+      MeterTable meters,
+      OverlapGuard overlapGuard,
+      StaticRuleSet staticRules,
+      boolean hasOmittedRules) {}
+
+  private static final boolean WRITES_STATIC_RULES = false;
+
   private final int switchIndex;
   private final SwitchContext context;
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
-  private IngressOrder ingressOrder = new IngressOrder();
-  private RefusedMatchGuard refusedMatches = new RefusedMatchGuard();
-  private MplsDropEntry mplsDrop = new MplsDropEntry(List.of());
-  private Pipeline pipeline = new Pipeline(Dialect.STANDARD, Pipeline.DEFAULT_HANDOFF_TABLE);
-  private MeterTable meters;
-  private @Nullable CommandWriter writer;
-  private boolean hasOmittedRules;
-  private long attachNanos;
+  private final Map<FlowKey, FixedEntry> fixedEntries = new LinkedHashMap<>();
+  private @Nullable Attachment attachment;
 
-  /** The listed rules of table 0 with our cookie and no entry, until they are deleted. */
-  private long unrecognizedRuleCount;
+  /** The inputs of the static rules. */
+  private List<FlowRule> listedRules = List.of();
+
+  private long graphRevision;
 
   public RuleTable(int switchIndex, SwitchContext context) {
     this.switchIndex = switchIndex;
     this.context = context;
-    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
   }
 
-  /** {@code awaited} tells whether the ingress may be waiting for the confirmation of the hop. */
-  void putHop(HopRule rule, boolean awaited, boolean isInterrupted) {
+  void putHop(HopRule rule, EntryPriority priority) {
+    checkGraphRevision();
     HopEntry entry = getHopEntry(rule.getKey());
-    entry.setCommitted(rule, awaited, isInterrupted);
+    entry.setCommitted(rule, priority);
     enqueue(entry);
+  }
+
+  /** The log has the confirmation of the path of that hop. */
+  void markHopConfirmed(long key) {
+    HopEntry entry = hops.get(key);
+    if (entry != null) { // Otherwise the scan of the records has not reached this rule.
+      entry.markConfirmed();
+    }
   }
 
   void removeHop(long key) {
     HopEntry entry = hops.get(key);
-    if (entry != null) { // Otherwise the scan of the records has not reached this rule.
-      entry.setCommitted(null, /* awaited= */ false, /* isInterrupted= */ false);
-      updateHop(key, entry);
+    if (entry != null) {
+      entry.setCommitted(null, EntryPriority.NEW);
+      enqueueOrRemove(entry);
     }
   }
 
-  /** Installs {@code earlyRule} if the switch is reconciled and nothing else uses the match. */
+  /**
+   * Installs {@code earlyRule} if the switch is reconciled and nothing else uses the match. It is
+   * not booked yet, so it must leave a quarter of the limit to the rules that are.
+   */
   public void putEarlyRule(EarlyRule earlyRule) {
     long key = earlyRule.rule().getKey();
-    if (writer != null && !hops.containsKey(key)) {
+    if (attachment != null
+        && !hops.containsKey(key)
+        && 4L * (hops.size() + ingresses.size() + fixedEntries.size() + 1)
+            <= 3L * attachment.reconciler().getOccupancy(TableKind.RULES).getLimit().get()) {
+      checkGraphRevision();
       HopEntry entry = getHopEntry(key);
       entry.setEarlyRule(earlyRule);
-      writer.enqueue(entry);
+      enqueue(entry);
     }
   }
 
   /** The log entry of {@code earlyRule} is decided, and its committed rules were put. */
   public void removeEarlyRule(EarlyRule earlyRule) {
-    long key = earlyRule.rule().getKey();
-    HopEntry entry = hops.get(key);
+    HopEntry entry = hops.get(earlyRule.rule().getKey());
     if (entry != null && earlyRule.equals(entry.getEarlyRule())) {
       entry.setEarlyRule(null);
-      updateHop(key, entry);
+      enqueueOrRemove(entry);
     }
   }
 
@@ -96,29 +122,154 @@ public final class RuleTable {
   }
 
   public void putIngress(ReservationRecord record) {
-    FlowMatch match = RuleLayout.getIngressMatch(record);
-    IngressEntry entry = getIngressEntry(match);
+    checkGraphRevision();
+    IngressEntry entry = getIngressEntry(RuleLayout.getIngressMatch(record));
     entry.putRecord(record);
     enqueue(entry);
   }
 
   void removeIngress(ReservationRecord record) {
-    FlowMatch match = RuleLayout.getIngressMatch(record);
-    IngressEntry entry = ingresses.get(match);
-    if (entry == null) {
-      return;
+    IngressEntry entry = ingresses.get(RuleLayout.getIngressMatch(record));
+    if (entry != null) {
+      entry.removeRecord(record);
+      enqueueOrRemove(entry);
     }
-    entry.removeRecord(record.slot());
-    if (writer == null && !entry.hasRecords()) {
-      ingresses.remove(match);
+  }
+
+  /** {@code rules} are the foreign rules of a listing, and ours that no reservation has. */
+  public void setListedRules(List<FlowRule> rules) {
+    listedRules = rules;
+    updateStaticRules().forEach(this::enqueue);
+  }
+
+  /** Gives a new link its static rules. Callers check that before a path can cross the link. */
+  public void checkGraphRevision() {
+    if (attachment != null && graphRevision != context.inventory().get().getGraphRevision()) {
+      updateStaticRules().forEach(this::enqueue);
     }
-    enqueue(entry);
+  }
+
+  private List<FixedEntry> updateStaticRules() {
+    Inventory inventory = context.inventory().get();
+    graphRevision = inventory.getGraphRevision();
+    return getStaticRules()
+        .setRules(
+            !WRITES_STATIC_RULES
+                ? List.of()
+                : StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
+  }
+
+  /**
+   * Runs {@code task} once the switch holds all current static rules. The task is dropped if the
+   * table is detached first.
+   */
+  public void runAfterStaticRules(Runnable task) {
+    if (attachment != null) {
+      checkGraphRevision();
+      getStaticRules().runAfterRules(task);
+    }
+  }
+
+  /** Runs {@code task} once the surplus rules and meters of the listing are being deleted. */
+  public void runAfterDeletions(Runnable task) {
+    Reconciler reconciler = getAttachment().reconciler();
+    if (getMeters().getMeterCount() == 0) {
+      reconciler.runAfterDeletions(task);
+    } else {
+      runWhenRevalidated(() -> reconciler.runAfterDeletions(task));
+    }
+  }
+
+  /** Records {@code actual} as the state of the switch, and queues the difference. */
+  public void attach(
+      Reconciler reconciler, TableContents actual, Pipeline pipeline, FlowCache cache) {
+    attachment =
+        new Attachment(
+            reconciler,
+            pipeline,
+            cache,
+            new RevalidationTracker(cache),
+            new MeterTable(this),
+            new OverlapGuard(),
+            new StaticRuleSet(this),
+            actual.omittedRuleCount > 0);
+    addListedMeters(actual);
+    for (FlowRule rule : actual.rules) {
+      getEntry(rule.getKey()).addListedRule(rule);
+    }
+    reconciler.getOccupancy(TableKind.RULES).setListedCount(actual.getOwnRuleCount());
+    reconciler.getOccupancy(TableKind.METERS).setListedCount(getMeters().getMeterCount());
+    listedRules = actual.listStaticRuleInputs();
+    updateStaticRules();
+    if (!ingresses.isEmpty()) {
+      getRevalidations().recordChange();
+    }
+    ingresses.values().forEach(IngressEntry::updateCoverage);
+    ingresses.values().forEach(IngressEntry::onListed);
+    List<RuleEntry> entries = streamEntries().toList();
+    // Unclaimed rules go first, since a missing rule may need their table entries.
+    entries.forEach(entry ->
+        entry.listedPriority =
+            !entry.isClaimed()
+                ? EntryPriority.STATIC
+                : entry.hasInstalledRule() && !(entry instanceof FixedEntry)
+                    ? EntryPriority.NEW
+                    : entry.getPriority());
+    reconciler.start(entries);
+    getMeters().deleteUnreferenced();
+  }
+
+  /**
+   * The meters from the first id on are ours, and a lower one that one of our rules has used since
+   * a restore raised that id. One that a foreign rule uses is never changed, deleted or allocated.
+   */
+  private void addListedMeters(TableContents actual) {
+    MeterTable meters = getMeters();
+    IntSet foreignIds = collectMeterIds(actual.foreignRules);
+    IntSet usedIds = collectMeterIds(actual.rules);
+    for (SwitchMessage.Meter meter : actual.meters) {
+      int meterId = meter.meterId();
+      boolean isBelowFirstId =
+          meterId >= context.lowestMeterId().getAsInt()
+              && meterId < context.firstMeterId().getAsInt();
+      if (!foreignIds.contains(meterId)
+          && (meters.isAllocatable(meterId) || (isBelowFirstId && usedIds.contains(meterId)))) {
+        meters.addListedMeter(meter);
+      } else {
+        meters.addReference(meterId);
+      }
+    }
+  }
+
+  private static IntSet collectMeterIds(List<FlowRule> rules) {
+    return IntOpenHashSet.toSet(rules.stream().mapToInt(FlowRule::meterId));
+  }
+
+  /** Forgets the state of the switch. */
+  public void detach() {
+    getAttachment().reconciler().close();
+    attachment = null;
+    listedRules = List.of();
+    fixedEntries.clear();
+    streamEntries().forEach(RuleEntry::reset);
+    hops.values().removeIf(entry -> !entry.isClaimed());
+    ingresses.values().removeIf(entry -> !entry.isClaimed());
   }
 
   /** Returns whether the switch is fenced and reconciled, and holds the rule of {@code hop}. */
   public boolean isInstalled(long key, HopId hop) {
     HopEntry entry = hops.get(key);
-    return writer != null && entry != null && entry.isInstalled(hop);
+    return attachment != null && entry != null && entry.isInstalled(hop);
+  }
+
+  /** Returns whether the switch is known to hold no rule for the hop match {@code key}. */
+  boolean isHopAbsent(long key) {
+    return attachment != null && !attachment.hasOmittedRules() && !hops.containsKey(key);
+  }
+
+  /** Returns whether {@code rule} is a hop rule whose match this table does not know. */
+  public boolean isSurplusHop(FlowRule rule) {
+    return isHopKey(rule.getKey()) && !hops.containsKey(HopRule.createKey(rule.match()));
   }
 
   /**
@@ -126,147 +277,44 @@ public final class RuleTable {
    * the barrier reply, when the match already has the rule of another reservation.
    */
   public boolean isRemovalExpected(SwitchMessage.RuleRemoved removed) {
-    FlowKey key = removed.key();
-    TableEntry entry =
-        key.match().isReservationMatch() && key.equals(Pipeline.getKey(key.match()))
-            ? findEntry(key.match())
-            : null;
-    return entry == null
-        || !entry.needsCookie(removed.createdRevision())
-        || (writer != null
-            && entry.stage != TableEntry.Stage.IN_FLIGHT
-            && !entry.hasInstalledRule());
-  }
-
-  private @Nullable TableEntry findEntry(FlowMatch match) {
-    return isHopMatch(match) ? hops.get(HopRule.createKey(match)) : ingresses.get(match);
-  }
-
-  /**
-   * Returns whether the switch is known to hold, or may just have added, a rule with the match and
-   * priority of {@code rule}.
-   */
-  boolean isKnownRule(FlowRule rule) {
-    TableEntry entry = findEntry(rule.match());
-    if (entry != null && entry.stage == TableEntry.Stage.IN_FLIGHT) {
+    RuleEntry entry = findEntry(removed.key());
+    if (entry == null || !entry.needsRule(removed.key(), removed.cookie())) {
       return true;
     }
-    return entry instanceof IngressEntry ingress
-        ? ingress.holdsPriorityOf(rule)
-        : entry != null && entry.hasInstalledRule();
+    return attachment != null && entry.stage != Stage.IN_FLIGHT && !entry.hasInstalledRule();
+  }
+
+  /** Returns whether the switch holds, or may just have added, a rule with {@code key}. */
+  boolean isKnownRule(FlowKey key) {
+    RuleEntry entry = findEntry(key);
+    return entry != null
+        && (entry.stage == Stage.IN_FLIGHT
+            || Stream.of(entry.getInstalledRule(), entry.getSupersededRule())
+                .anyMatch(rule -> rule != null && rule.getKey().equals(key)));
   }
 
   /** Returns whether the switch is known to hold exactly {@code rule}. */
   boolean isInstalled(FlowRule rule) {
-    TableEntry entry = findEntry(rule.match());
+    RuleEntry entry = findEntry(rule.getKey());
     return entry != null && rule.equals(entry.getInstalledRule());
   }
 
-  /** Returns whether the known rules explain {@code ruleCount} rules with our cookie in table 0. */
+  /** Returns whether the known rules explain {@code ruleCount} rules with our cookie. */
   boolean matchesRuleCount(long ruleCount) {
-    long knownCount =
-        unrecognizedRuleCount
-            + mplsDrop.copyInstalledPriorities().size()
-            + hops.values().stream().filter(HopEntry::hasInstalledRule).count()
-            + ingresses.values().stream().mapToInt(IngressEntry::countInstalledRules).sum();
-    return hasOmittedRules ? ruleCount >= knownCount : ruleCount == knownCount;
-  }
-
-  /** Records {@code actual} as the state of the switch, and queues the difference. */
-  public void attach(CommandWriter newWriter, TableContents actual, Pipeline newPipeline) {
-    pipeline = newPipeline;
-    writer = newWriter;
-    hasOmittedRules = actual.hasOmittedRules;
-    attachNanos = context.scheduler().getNanos();
-    for (FlowRule rule : actual.rules) {
-      FlowMatch match = rule.match();
-      if (isHopMatch(match)) {
-        getHopEntry(HopRule.createKey(match)).setInstalled(rule);
-      } else {
-        getIngressEntry(match).addListedRule(rule);
-      }
-    }
-    MeterTable previousMeters = meters;
-    meters = new MeterTable(context.firstMeterId().getAsInt(), context.meterBurst());
-    MeterClassifier classifier =
-        new MeterClassifier(actual, previousMeters, meters, context, pipeline);
-    for (IngressEntry entry : ingresses.values()) {
-      FlowRule rule = entry.getInstalledRule();
-      if (rule != null) {
-        classifier.addIngressRule(rule, entry);
-      }
-    }
-    classifier.classifyMeters();
-    unrecognizedRuleCount = actual.unrecognizedRules.size();
-    actual.unrecognizedRules.forEach(
-        rule -> newWriter.enqueue(new Deletion(new ControllerMessage.DeleteRule(rule.getKey()))));
-    mplsDrop = new MplsDropEntry(actual.mplsDropPriorities);
-    updateMplsDrop(actual.foreignRules);
-    hops.values().forEach(newWriter::enqueueAfterListing);
-    ingresses.values().forEach(newWriter::enqueueAfterListing);
-    for (SwitchMessage.Meter meter : actual.meters) {
-      if (classifier.isOrphan(meter)) {
-        releaseMeter(meter.meterId());
-      }
-    }
-  }
-
-  /** {@code foreignRules} must include all those of table 0. */
-  void updateMplsDrop(List<FlowRule> foreignRules) {
-    mplsDrop.setForeignRules(
-        context.inventory().get().isSwitchRemoved(switchIndex) ? List.of() : foreignRules);
-    if (mplsDrop.getNextCommand() != null) {
-      enqueue(mplsDrop);
-    }
-  }
-
-  MplsDropEntry getMplsDrop() {
-    return mplsDrop;
-  }
-
-  /** Returns whether the switch is known to hold no rule for the hop match {@code key}. */
-  boolean isHopAbsent(long key) {
-    return writer != null && !hasOmittedRules && !hops.containsKey(key);
-  }
-
-  /** Returns whether {@code rule} is a hop rule whose match this table does not know. */
-  public boolean isSurplusHop(FlowRule rule) {
-    return isHopMatch(rule.match()) && !hops.containsKey(HopRule.createKey(rule.match()));
-  }
-
-  /** See {@link IngressGate#suspendWait}. */
-  public void suspendHopWaits() {
-    ingresses.values().forEach(IngressEntry::suspendHopWaits);
-  }
-
-  /** Forgets the state of the switch. */
-  public void detach() {
-    writer = null;
-    ingressOrder = new IngressOrder();
-    refusedMatches = new RefusedMatchGuard();
-    hops.values().forEach(HopEntry::reset);
-    hops.values().removeIf(entry -> entry.getTarget() == null);
-    ingresses.values().forEach(IngressEntry::reset);
-    ingresses.values().removeIf(entry -> !entry.hasRecords());
-  }
-
-  void enqueue(TableEntry entry) {
-    if (writer != null) {
-      writer.enqueue(entry);
-    }
+    return ruleCount
+        == getAttachment().reconciler().getOccupancy(TableKind.RULES).getInstalledCount();
   }
 
   /** Returns a new, mutable set of the installed rules that no command in flight changes. */
   Set<FlowRule> collectInstalledRules() {
-    return Stream.<TableEntry>concat(hops.values().stream(), ingresses.values().stream())
-        .filter(entry ->
-            entry.stage != TableEntry.Stage.IN_FLIGHT && entry.stage != TableEntry.Stage.DELETING)
-        .map(TableEntry::getInstalledRule)
+    return streamEntries()
+        .filter(entry -> entry.stage != Stage.IN_FLIGHT)
+        .map(RuleEntry::getInstalledRule)
         .filter(Objects::nonNull)
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  /** Returns the matches of the expected rules, and of those that await their deletion. */
+  /** Returns the matches of the reservations' rules, also of those that await their deletion. */
   List<FlowMatch> listMatches() {
     return Stream.concat(
             ingresses.keySet().stream(), hops.keySet().longStream().mapToObj(HopRule::createMatch))
@@ -277,59 +325,81 @@ public final class RuleTable {
     return hops.isEmpty() && ingresses.isEmpty();
   }
 
-  /** Until this time, an earlier owner or session may have changed any rule. */
-  long getAttachNanos() {
-    return attachNanos;
+  void enqueue(TableEntry entry) {
+    if (attachment != null) {
+      attachment.reconciler().enqueue(entry);
+    }
   }
 
-  Pipeline getPipeline() {
-    return pipeline;
+  private void enqueueOrRemove(RuleEntry entry) {
+    if (attachment == null && !entry.isClaimed()) {
+      entry.remove();
+    }
+    enqueue(entry);
+  }
+
+  void enqueueAfterRevalidation(TableEntry entry) {
+    Reconciler reconciler = getAttachment().reconciler();
+    runWhenRevalidated(() -> reconciler.enqueue(entry));
+  }
+
+  void runWhenRevalidated(Runnable task) {
+    getAttachment().cache().runWhenRevalidated(task);
   }
 
   SwitchContext getContext() {
     return context;
   }
 
-  IngressOrder getIngressOrder() {
-    return ingressOrder;
+  boolean isAttached() {
+    return attachment != null;
   }
 
-  RefusedMatchGuard getRefusedMatches() {
-    return refusedMatches;
+  private Attachment getAttachment() {
+    return Objects.requireNonNull(attachment, "the rule table has no reconciler");
+  }
+
+  Pipeline getPipeline() {
+    return getAttachment().pipeline();
+  }
+
+  RevalidationTracker getRevalidations() {
+    return getAttachment().revalidations();
   }
 
   public MeterTable getMeters() {
-    return meters;
+    return getAttachment().meters();
   }
 
-  /** Deletes a meter once no rule uses it; its id is reused only after the deletion. */
-  void releaseMeter(int meterId) {
-    if (meters.getRate(meterId) == MeterTable.ABSENT) {
-      meters.free(meterId);
-    } else if (meters.markReleased(meterId)) {
-      enqueue(new Deletion(new ControllerMessage.DeleteMeter(meterId)));
+  OverlapGuard getOverlapGuard() {
+    return getAttachment().overlapGuard();
+  }
+
+  StaticRuleSet getStaticRules() {
+    return getAttachment().staticRules();
+  }
+
+  private Stream<RuleEntry> streamEntries() {
+    return Stream.of(fixedEntries.values(), hops.values(), ingresses.values())
+        .flatMap(entries -> entries.stream());
+  }
+
+  private static boolean isHopKey(FlowKey key) {
+    return key.match().isMpls() && key.match().inPort() != 0 && Pipeline.isReservationKey(key);
+  }
+
+  private @Nullable RuleEntry findEntry(FlowKey key) {
+    if (isHopKey(key)) {
+      return hops.get(HopRule.createKey(key.match()));
     }
+    return Pipeline.isReservationKey(key) ? ingresses.get(key.match()) : fixedEntries.get(key);
   }
 
-  /** Removes an entry that has no expected and no installed rule. */
-  void removeHopEntry(long key, HopEntry entry) {
-    hops.remove(key, entry);
-  }
-
-  /** Removes an entry that has no record and no installed rule. */
-  void removeIngressEntry(FlowMatch match, IngressEntry entry) {
-    ingresses.remove(match, entry);
-  }
-
-  private static boolean isHopMatch(FlowMatch match) {
-    return match.isMpls() && match.inPort() != 0;
-  }
-
-  private void updateHop(long key, HopEntry entry) {
-    if (writer == null && entry.getTarget() == null) {
-      hops.remove(key);
+  private RuleEntry getEntry(FlowKey key) {
+    if (isHopKey(key)) {
+      return getHopEntry(HopRule.createKey(key.match()));
     }
-    enqueue(entry);
+    return Pipeline.isReservationKey(key) ? getIngressEntry(key.match()) : getFixedEntry(key);
   }
 
   private HopEntry getHopEntry(long key) {
@@ -337,41 +407,26 @@ public final class RuleTable {
   }
 
   private IngressEntry getIngressEntry(FlowMatch match) {
-    return ingresses.computeIfAbsent(match, key -> new IngressEntry(this, key));
+    return ingresses.computeIfAbsent(match, _ -> new IngressEntry(this, match));
   }
 
-  /** The deletion of a meter or of an unrecognized rule. */
-  private final class Deletion extends TableEntry {
-    private @Nullable Command command;
+  FixedEntry getFixedEntry(FlowKey key) {
+    return fixedEntries.computeIfAbsent(key, _ -> new FixedEntry(this, key));
+  }
 
-    Deletion(Command command) {
-      this.command = command;
-    }
+  boolean tryAddFixedEntry(FlowKey key, FixedEntry entry) {
+    return fixedEntries.putIfAbsent(key, entry) == null;
+  }
 
-    @Override
-    boolean needsGracePeriod() {
-      return command instanceof ControllerMessage.DeleteMeter;
-    }
+  void removeHopEntry(long key, HopEntry entry) {
+    hops.remove(key, entry);
+  }
 
-    /** A repair may need the table entry of an unrecognized rule. */
-    @Override
-    boolean isUrgent() {
-      return command instanceof ControllerMessage.DeleteRule;
-    }
+  void removeIngressEntry(IngressEntry entry) {
+    ingresses.remove(entry.getMatch(), entry);
+  }
 
-    @Override
-    @Nullable Command getNextCommand() {
-      return command;
-    }
-
-    @Override
-    void onSucceeded(Command executed) {
-      command = null;
-      if (executed instanceof ControllerMessage.DeleteMeter deletion) {
-        meters.free(deletion.meterId());
-      } else if (executed instanceof ControllerMessage.DeleteRule) {
-        unrecognizedRuleCount--;
-      }
-    }
+  void removeFixedEntry(FlowKey key, FixedEntry entry) {
+    fixedEntries.remove(key, entry);
   }
 }

@@ -19,8 +19,8 @@ public final class SwitchSelection {
   }
 
   /**
-   * Returns whether {@code change} concerns a selected ingress, or adds, truncates or removes a
-   * path with a selected hop. Decodes nothing.
+   * Returns whether {@code change} concerns a selected ingress, or adds, confirms, truncates or
+   * removes a path with a selected hop. Decodes nothing.
    */
   boolean hasChangedRule(RecordChange change) {
     return hasChangedRule(change.getAfter(), change.getBefore())
@@ -32,6 +32,12 @@ public final class SwitchSelection {
         && before.getTotalHopCount() > after.getTotalHopCount();
   }
 
+  private static boolean isConfirmation(
+      EncodedRecord before, EncodedRecord after, long pathRevision) {
+    return before.getConfirmedRevision() < pathRevision
+        && pathRevision <= after.getConfirmedRevision();
+  }
+
   private boolean hasChangedRule(@Nullable EncodedRecord record, @Nullable EncodedRecord other) {
     if (record == null) {
       return false;
@@ -41,7 +47,8 @@ public final class SwitchSelection {
         path = record.getNextPath(path)) {
       if (other == null
           || !other.hasPath(record.getPathRevision(path))
-          || isTruncation(record, other)) {
+          || isTruncation(record, other)
+          || isConfirmation(other, record, record.getPathRevision(path))) {
         for (int hop = 0; hop < record.getHopCount(path); hop++) {
           if (incomingLinks.get(record.getLink(path, hop))) {
             return true;

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
@@ -14,31 +15,37 @@ import org.netquorum.southbound.openflow.SwitchMessage;
 public final class TableContents {
   public static final int MAX_ENTRY_COUNT = 4_000_000;
 
+  /** The rules with our cookie. */
   final List<FlowRule> rules = new ArrayList<>();
-  final List<FlowRule> unrecognizedRules = new ArrayList<>();
-  public final List<FlowRule> foreignRules = new ArrayList<>();
-  final List<Integer> mplsDropPriorities = new ArrayList<>();
+
+  final List<FlowRule> foreignRules = new ArrayList<>();
   final List<SwitchMessage.Meter> meters = new ArrayList<>();
 
   /** Whether a rule was removed during the listing. */
   public boolean outdated;
 
-  boolean hasOmittedRules;
+  int omittedRuleCount;
 
   public void add(SwitchMessage.Rules part, Predicate<FlowRule> isKept) {
     for (FlowRule rule : part.rules()) {
       if (!rule.isOwn()) {
         foreignRules.add(rule);
-      } else if (Pipeline.isMplsDropRule(rule)) {
-        mplsDropPriorities.add(rule.priority());
-      } else if (!Pipeline.isReservationKey(rule.getKey())) {
-        unrecognizedRules.add(rule);
       } else if (isKept.test(rule)) {
         rules.add(rule);
       } else {
-        hasOmittedRules = true;
+        omittedRuleCount++;
       }
     }
+  }
+
+  int getOwnRuleCount() {
+    return rules.size() + omittedRuleCount;
+  }
+
+  /** Returns the foreign rules, and ours that belong to no reservation. */
+  public List<FlowRule> listStaticRuleInputs() {
+    return Stream.concat(foreignRules.stream(), rules.stream().filter(rule -> rule.hasCookieOf(0)))
+        .toList();
   }
 
   public void add(SwitchMessage.Meters part) {
@@ -49,6 +56,7 @@ public final class TableContents {
   public int[] findUnclaimedLabels(RuleTable table) {
     Set<FlowMatch> claimed = new HashSet<>(table.listMatches());
     return rules.stream()
+        .filter(rule -> Pipeline.isReservationKey(rule.getKey()))
         .map(FlowRule::match)
         .filter(match -> match.isMpls() && match.inPort() == 0 && !claimed.contains(match))
         .mapToInt(FlowMatch::label)
@@ -56,10 +64,6 @@ public final class TableContents {
   }
 
   public int getEntryCount() {
-    return rules.size()
-        + unrecognizedRules.size()
-        + foreignRules.size()
-        + mplsDropPriorities.size()
-        + meters.size();
+    return rules.size() + foreignRules.size() + meters.size();
   }
 }

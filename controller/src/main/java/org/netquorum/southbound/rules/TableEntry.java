@@ -1,99 +1,82 @@
 package org.netquorum.southbound.rules;
 
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.ReservationRecord;
-import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.FlowRule;
 
 /**
- * A rule or meter that converges to its expected state one command at a time. Its next command is
- * chosen only after the outcome of the previous one is known, so a switch that reorders the
- * commands of a batch, or refuses some of them, cannot break a dependency.
+ * Something in a switch that the {@link Reconciler} brings to its desired state, one command at a
+ * time. The next command is chosen only after the outcome of the previous one is known, so a switch
+ * that reorders the commands of a batch, or refuses some of them, cannot break a dependency.
  */
 abstract class TableEntry {
-  /** Where the entry is in its {@link CommandWriter}. */
+  /** Where the entry is in its reconciler. */
   enum Stage {
     IDLE,
+    /** Unused, and deleted after the grace period or when its table entry is needed. */
     DEFERRED,
     QUEUED,
-    IN_FLIGHT,
-    /** In flight, and the command deletes a rule. */
-    DELETING,
-    REFUSED,
-    /** Refused, and queued behind all other commands. */
-    RETRYING
+    /** Needs a table entry that commands in flight may free. */
+    WAITING,
+    IN_FLIGHT
   }
 
-  Stage stage = Stage.IDLE;
+  /** Whether the next command deletes something that is no longer desired, and when. */
+  enum Deletion {
+    NONE,
+    /** Packets in flight may still use it. */
+    AFTER_GRACE_PERIOD,
+    /** No packet has used it. */
+    AT_ONCE
+  }
 
-  /** Whether the entry was enqueued again while its command was in flight. */
-  boolean hasChanged;
+  // The remaining fields are the state of the reconciler, kept here to save a lookup.
+  Stage stage = Stage.IDLE;
 
   /** The end of the grace period, while the stage is {@code DEFERRED}. */
   long dueNanos;
 
-  /** The meter that the next command may change, or 0; see {@link MeterInspector}. */
-  int inspectedMeterId;
+  /** The priority at the listing, until the switch holds a rule of the entry. */
+  EntryPriority listedPriority = EntryPriority.NEW;
 
-  /** Whether the entry is urgent while it {@linkplain #isInterrupted() is interrupted}. */
-  boolean isPromoted;
+  /** The bits of the steps that were sent since the last success, retry or change of an input. */
+  byte attemptedSteps;
 
-  /** Returns the meter of the installed rule, or 0. */
-  int getMeterId() {
-    return 0;
+  /** Whether {@link RefusalTracker} has a retry scheduled. */
+  boolean awaitsRetry;
+
+  /** Whether the switch has refused an addition as full since the last success. */
+  boolean wasTableFull;
+
+  /** Forgets the state of the reconciler. */
+  void reset() {
+    stage = Stage.IDLE;
+    listedPriority = EntryPriority.NEW;
+    attemptedSteps = 0;
+    awaitsRetry = false;
+    wasTableFull = false;
   }
 
-  /** Returns whether the next command deletes something that packets in flight may still use. */
-  boolean needsGracePeriod() {
-    return false;
+  final boolean wasAttempted(TableChange.Step step) {
+    return (attemptedSteps & step.getBit()) != 0;
   }
 
-  /** Returns whether the switch is known to hold a rule of this entry. */
-  boolean hasInstalledRule() {
-    return false;
+  EntryPriority getPriority() {
+    return EntryPriority.NEW;
+  }
+
+  Deletion getDeletion() {
+    return Deletion.NONE;
   }
 
   /**
-   * Returns the rule that the switch is known to hold, or null if it holds none or its content is
-   * unknown.
+   * Returns the first difference from the desired state that was not attempted, or null. No command
+   * of this entry is in flight during the call.
    */
-  @Nullable FlowRule getInstalledRule() {
-    return null;
-  }
+  abstract @Nullable TableChange findNextChange();
 
-  /** Returns whether a rule with the cookie of {@code createdRevision} must stay on the switch. */
-  boolean needsCookie(long createdRevision) {
-    return false;
-  }
+  void onSent(TableChange change) {}
 
-  /**
-   * Returns whether the missing rule interrupts traffic that was confirmed. Such rules get the free
-   * entries of a table first.
-   */
-  boolean isUrgent() {
-    return false;
-  }
+  abstract void onSucceeded(TableChange change);
 
-  /** Returns whether the rule is that of a record that {@link #hasLostConfirmation}. */
-  boolean isInterrupted() {
-    return false;
-  }
-
-  /** Returns whether an active {@code record} was confirmed once, and has no confirmed path. */
-  static boolean hasLostConfirmation(ReservationRecord record) {
-    return record.phase() == ReservationRecord.Phase.ACTIVE
-        && record.confirmedRevision() != 0
-        && record.paths().getFirst().revision() > record.confirmedRevision();
-  }
-
-  /** Returns the next command, or null if the entry has converged or is waiting. */
-  abstract @Nullable Command getNextCommand();
-
-  /** The switch has executed {@code command}. */
-  abstract void onSucceeded(Command command);
-
-  /** The switch has refused the command. Returns whether another command must follow at once. */
-  boolean onRefused() {
-    return false;
-  }
+  /** {@code isFinal} is false if the command is sent again as soon as an entry is free. */
+  void onRefused(TableChange change, boolean isFinal) {}
 }

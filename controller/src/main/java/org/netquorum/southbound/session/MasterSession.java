@@ -4,8 +4,11 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog.ReadCallback;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.confirmation.FlowCache;
+import org.netquorum.southbound.confirmation.TimedFlowCache;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.Role;
@@ -15,12 +18,13 @@ import org.netquorum.southbound.openflow.SwitchMessage.Signal;
 import org.netquorum.southbound.rules.CommandWriter;
 import org.netquorum.southbound.rules.ForeignRuleAudit;
 import org.netquorum.southbound.rules.MeterAudit;
+import org.netquorum.southbound.rules.Reconciler;
 import org.netquorum.southbound.rules.RuleAudit;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.TableContents;
 
 /**
- * Fences one (connection, epoch), and then lets a {@link CommandWriter} program the switch.
+ * Fences one (connection, epoch), and then lets a {@link Reconciler} program the switch.
  *
  * <p>The states follow in the order of {@link State}. A failed read, a refused request, a duplicate
  * dpid and a demotion restart from {@code CONFIRMING_OWNERSHIP} after a delay. Commands are sent in
@@ -55,6 +59,7 @@ final class MasterSession {
   private final SwitchSession session;
   private final SwitchMonitor monitor;
   private final ForeignRuleAudit foreignAudit;
+  private final FlowCache flowCache;
   private final SurplusRuleLimiter.Account surplusRules;
   private State state = State.STOPPED;
 
@@ -72,6 +77,7 @@ final class MasterSession {
 
   private TableContents contents = new TableContents();
   private @Nullable CommandWriter writer;
+  private @Nullable Reconciler reconciler;
   private @Nullable MeterAudit audit;
   private @Nullable Runnable handoverFinishAction;
   private @Nullable RuleAudit ruleAudit;
@@ -82,7 +88,15 @@ final class MasterSession {
     this.session = session;
     monitor = new SwitchMonitor(context, owned, session);
     foreignAudit = new ForeignRuleAudit(owned, session);
+    flowCache = new TimedFlowCache(context.scheduler(), this::getFlowCacheLag);
     surplusRules = context.surplusRules().new Account();
+  }
+
+  private FlowCacheLag getFlowCacheLag() {
+    return context
+        .clusterFlowCacheLag()
+        .get()
+        .forSwitch(context.inventory().get(), owned.getIndex());
   }
 
   void start() {
@@ -123,7 +137,7 @@ final class MasterSession {
   }
 
   boolean isReconciled() {
-    return writer != null && writer.hasWrittenDifference() && monitor.isReporting();
+    return reconciler != null && reconciler.hasWrittenDifference() && monitor.isReporting();
   }
 
   /** Returns whether the switch is reconciled, including the deletions. */
@@ -149,9 +163,10 @@ final class MasterSession {
   /** Returns the time until which ticks may be skipped. */
   long tick(long nowNanos, int elapsedTicks) {
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
-    if (writer != null) {
-      writer.tick(nowNanos, elapsedTicks);
+    if (writer != null && reconciler != null) {
       commandCount = writer.getInFlightCount();
+      owned.getRules().checkGraphRevision();
+      reconciler.tick(nowNanos, elapsedTicks);
     }
     if (audit != null && ruleAudit != null) {
       audit.tick(elapsedTicks);
@@ -171,8 +186,8 @@ final class MasterSession {
     }
     monitor.onMessage(xid, message);
     switch (message) {
-      case Signal signal when signal == Signal.BARRIER_REPLY && writer != null ->
-          Objects.requireNonNull(writer).onBarrierReply(xid);
+      case Signal signal when signal == Signal.BARRIER_REPLY && reconciler != null ->
+          Objects.requireNonNull(reconciler).onBarrierReply(xid);
       case SwitchMessage.RoleReply reply when state == State.REQUESTING_ROLE && xid == roleXid ->
           onRoleReply(reply);
       case SwitchMessage.RoleStatus status when isMaster() && status.role() != Role.MASTER ->
@@ -206,8 +221,6 @@ final class MasterSession {
           ruleAudit.onCountChanged();
         }
       }
-      case SwitchMessage.MeterRuleCount reply when writer != null ->
-          Objects.requireNonNull(writer).onMeterRuleCount(xid, reply.count());
       case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed);
       case ErrorReply error -> onError(xid, error);
       default -> {}
@@ -309,12 +322,12 @@ final class MasterSession {
       hasDeletedSurplusRules = false;
       owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
-      owned.getRules().attach(writer, actual, session.getPipeline());
-      writer.runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
-      writer.scheduleFlush();
+      reconciler = new Reconciler(owned, writer, this::readTables);
+      owned.getRules().attach(reconciler, actual, session.getPipeline(), flowCache);
+      owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
       ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
-      foreignAudit.setListedRules(actual.foreignRules);
+      foreignAudit.setListedRules(actual.listStaticRuleInputs());
     }
   }
 
@@ -400,8 +413,8 @@ final class MasterSession {
     contents = new TableContents();
     if (writer != null) {
       owned.getRules().detach();
-      writer.close();
       writer = null;
+      reconciler = null;
       audit = null;
       ruleAudit = null;
     }

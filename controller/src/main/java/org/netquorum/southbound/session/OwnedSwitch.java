@@ -115,7 +115,6 @@ public final class OwnedSwitch {
     isUnloaded = true;
     recordsLoaded = false;
     RuleTable unloaded = rules;
-    unloaded.suspendHopWaits();
     if (master != null) {
       master.onRulesUnloaded();
     }

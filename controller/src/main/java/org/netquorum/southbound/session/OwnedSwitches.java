@@ -35,10 +35,10 @@ public final class OwnedSwitches {
   }
 
   public void start() {
-    context.ingressGate().start();
+    context.hopConfirmations().start();
     context
         .hopExchange()
-        .start(this::isInstalled, context.ingressGate(), context.duplicates()::onMessage);
+        .start(this::isInstalled, context.hopConfirmations(), context.duplicates()::onMessage);
     context.scheduler().repeat(TICK_NANOS, this::tick);
   }
 
@@ -144,7 +144,7 @@ public final class OwnedSwitches {
 
   /** {@code appliedTerm} is the term at the log's applied index, which covers {@code record}. */
   public void putIngress(ReservationRecord record, long appliedTerm) {
-    context.ingressGate().setAppliedTerm(appliedTerm);
+    context.hopConfirmations().setAppliedTerm(appliedTerm);
     getRules(record.demand().source()).putIngress(record);
   }
 
@@ -165,7 +165,7 @@ public final class OwnedSwitches {
   }
 
   public void onVisible(long index) {
-    context.ingressGate().onVisible(index);
+    context.visibility().onVisible(index);
   }
 
   public void requestPortStatistics(int switchIndex) {

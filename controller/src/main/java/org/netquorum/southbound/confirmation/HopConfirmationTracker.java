@@ -4,9 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
@@ -14,17 +11,16 @@ import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.southbound.rules.IngressEntry;
 import org.netquorum.southbound.wire.EarlyConfirmation;
 import org.netquorum.southbound.wire.HopId;
 
 /**
- * Holds ingress rules until their revision is visible and all hops of their path are confirmed.
+ * Knows which hops of the paths that start at the owned switches are confirmed.
  *
  * <p>Hop owners confirm unasked, which is the fast path. A waiting ingress also asks the current
  * owners of the missing hops, repeatedly, which covers lost messages and changes of either owner.
  */
-public final class IngressGate implements HopExchange.Listener {
+public final class HopConfirmationTracker implements HopExchange.Listener {
   private static final long QUERY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FIRST_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long MAX_QUERY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -32,21 +28,26 @@ public final class IngressGate implements HopExchange.Listener {
   /** Bounds the messages of one tick. The remaining waits come first in the next one. */
   private static final int MAX_QUERIES_PER_TICK = 8192;
 
+  /** The state of all hops of one path. */
+  public enum HopStatus {
+    PENDING,
+    /** Pending for so long that the hops had to be queried. */
+    OVERDUE,
+    CONFIRMED
+  }
+
   /** The confirmed hops of one path; they may arrive before the record does. */
   private record Confirmations(long pathRevision, BitSet hops) {}
 
-  private record VisibilityWait(long logIndex, IngressEntry entry) {}
-
   private static final class HopWait {
-    final IngressEntry entry;
+    final Runnable listener;
     final ReservationRecord record;
     final PathVersion path;
     long queryPeriodNanos = FIRST_QUERY_NANOS;
     long nextQueryNanos;
-    boolean wasQueried;
 
-    HopWait(IngressEntry entry, ReservationRecord record, PathVersion path, long nowNanos) {
-      this.entry = entry;
+    HopWait(Runnable listener, ReservationRecord record, PathVersion path, long nowNanos) {
+      this.listener = listener;
       this.record = record;
       this.path = path;
       nextQueryNanos = nowNanos + queryPeriodNanos;
@@ -57,127 +58,82 @@ public final class IngressGate implements HopExchange.Listener {
   private final HopExchange exchange;
   private final Supplier<Inventory> inventory;
   private final EarlyConfirmations earlyConfirmations;
-  private final LostHopTracker lostHops;
 
   /** Only the newest path of each slot is kept, which bounds this map by the number of slots. */
   private final Int2ObjectOpenHashMap<Confirmations> confirmations = new Int2ObjectOpenHashMap<>();
 
   private final Int2ObjectLinkedOpenHashMap<HopWait> hopWaits = new Int2ObjectLinkedOpenHashMap<>();
 
-  private final PriorityQueue<VisibilityWait> visibilityWaits =
-      new PriorityQueue<>(Comparator.comparingLong(VisibilityWait::logIndex));
-  private long visibleIndex;
-
-  public IngressGate(
+  public HopConfirmationTracker(
       Scheduler scheduler, HopExchange exchange, Supplier<Inventory> inventory, OwnerTable owners) {
     this.scheduler = scheduler;
     this.exchange = exchange;
     this.inventory = inventory;
     earlyConfirmations = new EarlyConfirmations(inventory, owners);
-    lostHops = new LostHopTracker(exchange, inventory);
   }
 
   public void start() {
     scheduler.repeat(QUERY_TICK_NANOS, this::queryMissingHops);
-    scheduler.repeat(
-        MAX_QUERY_PERIOD_NANOS,
-        () -> {
-          earlyConfirmations.discardOlder();
-          lostHops.queryLostHops();
-        });
+    scheduler.repeat(MAX_QUERY_PERIOD_NANOS, earlyConfirmations::discardOlder);
   }
 
   public void setAppliedTerm(long term) {
     earlyConfirmations.setAppliedTerm(term);
   }
 
-  /** Returns whether {@code logIndex} is visible; if not, wakes {@code entry} when it is. */
-  public boolean awaitVisibility(long logIndex, IngressEntry entry) {
-    if (logIndex > visibleIndex) {
-      visibilityWaits.add(new VisibilityWait(logIndex, entry));
-    }
-    return logIndex <= visibleIndex;
-  }
-
-  public void onVisible(long index) {
-    visibleIndex = Math.max(visibleIndex, index);
-    while (!visibilityWaits.isEmpty() && visibilityWaits.element().logIndex() <= visibleIndex) {
-      visibilityWaits.remove().entry().resumeUpdate();
-    }
-  }
-
-  /** Returns whether all hops are confirmed; if not, wakes {@code entry} when they are. */
-  public boolean awaitHops(ReservationRecord record, PathVersion path, IngressEntry entry) {
-    // A retirement proves that an ingress owner has had all confirmations of the path.
+  /**
+   * Returns the status of the hops of {@code path}, and runs {@code listener} when it changes.
+   *
+   * @param queriesAtOnce whether an earlier owner or session got the unasked confirmations
+   */
+  public HopStatus awaitHops(
+      ReservationRecord record, PathVersion path, boolean queriesAtOnce, Runnable listener) {
+    // A logged confirmation proves that an ingress owner has had those of all hops.
     if (path.revision() <= record.confirmedRevision() || isConfirmed(record.slot(), path)) {
-      return true;
+      return HopStatus.CONFIRMED;
     }
     HopWait wait = hopWaits.get(record.slot());
-    if (wait == null || !wait.entry.equals(entry) || wait.path.revision() != path.revision()) {
-      wait = new HopWait(entry, record, path, scheduler.getNanos());
-      hopWaits.put(record.slot(), wait);
+    if (wait == null || wait.path.revision() != path.revision()) {
+      wait = new HopWait(listener, record, path, scheduler.getNanos());
       for (EarlyConfirmation confirmation :
           earlyConfirmations.removeConfirmations(record.slot(), path.revision())) {
         acceptEarly(wait, confirmation);
       }
-    }
-    return isConfirmed(record.slot(), path);
-  }
-
-  /**
-   * Returns whether the hops that {@code slot} awaits had to be queried. Its entry is woken then.
-   */
-  public boolean isOverdue(int slot) {
-    HopWait wait = hopWaits.get(slot);
-    return wait != null && wait.queryPeriodNanos > FIRST_QUERY_NANOS;
-  }
-
-  /**
-   * Returns the hops of {@code path} that have lost their rule. Until {@link #cancel}, wakes {@code
-   * entry} when they change.
-   */
-  public List<Integer> trackLostHops(int slot, PathVersion path, IngressEntry entry) {
-    return lostHops.trackPath(slot, path, entry);
-  }
-
-  /** Sends the first queries of {@code slot} now, since an earlier owner got its confirmations. */
-  public void queryHopsEarly(int slot) {
-    HopWait wait = hopWaits.get(slot);
-    if (wait != null && !wait.wasQueried) {
-      sendQueries(wait);
-    }
-  }
-
-  /** Ends the wait of {@code slot}, but keeps its confirmations for a later wait. */
-  public void suspendWait(int slot) {
-    hopWaits.remove(slot);
-  }
-
-  /** {@code entry} needs no confirmations for the path that it last awaited in {@code slot}. */
-  public void cancel(int slot, IngressEntry entry) {
-    lostHops.removePath(slot, entry);
-    HopWait wait = hopWaits.get(slot);
-    if (wait != null && wait.entry.equals(entry)) {
-      hopWaits.remove(slot);
-      Confirmations confirmed = confirmations.get(slot);
-      if (confirmed != null && confirmed.pathRevision() <= wait.path.revision()) {
-        confirmations.remove(slot);
+      if (isConfirmed(record.slot(), path)) {
+        hopWaits.remove(record.slot());
+        return HopStatus.CONFIRMED;
+      }
+      hopWaits.put(record.slot(), wait);
+      if (queriesAtOnce) {
+        sendQueries(wait);
       }
     }
+    return wait.queryPeriodNanos > FIRST_QUERY_NANOS ? HopStatus.OVERDUE : HopStatus.PENDING;
   }
 
-  @Override
-  public void onLost(HopId hop) {
-    lostHops.updateHop(hop, /* isLost= */ true);
+  /** Ends the wait for a path of {@code record}, but keeps its confirmations for a later wait. */
+  public void cancelWait(ReservationRecord record) {
+    HopWait wait = hopWaits.get(record.slot());
+    if (wait != null && wait.path.revision() <= record.revision()) {
+      hopWaits.remove(record.slot());
+    }
+  }
+
+  /** Forgets the paths of {@code record}. A later path in its slot may be confirmed already. */
+  public void removePaths(ReservationRecord record) {
+    cancelWait(record);
+    Confirmations confirmed = confirmations.get(record.slot());
+    if (confirmed != null && confirmed.pathRevision() <= record.revision()) {
+      confirmations.remove(record.slot());
+    }
   }
 
   @Override
   public void onConfirmed(HopId hop) {
-    lostHops.updateHop(hop, /* isLost= */ false);
     markConfirmed(hop.getSlot(), hop.getPathRevision(), hop.getIndex());
     HopWait wait = hopWaits.get(hop.getSlot());
     if (wait != null) {
-      resumeIfConfirmed(wait);
+      finishIfConfirmed(wait);
     }
   }
 
@@ -188,7 +144,7 @@ public final class IngressGate implements HopExchange.Listener {
       earlyConfirmations.addConfirmation(confirmation);
     } else {
       acceptEarly(wait, confirmation);
-      resumeIfConfirmed(wait);
+      finishIfConfirmed(wait);
     }
   }
 
@@ -209,9 +165,10 @@ public final class IngressGate implements HopExchange.Listener {
     }
   }
 
-  private void resumeIfConfirmed(HopWait wait) {
+  private void finishIfConfirmed(HopWait wait) {
     if (isConfirmed(wait.record.slot(), wait.path)) {
-      wait.entry.resumeUpdate();
+      hopWaits.remove(wait.record.slot());
+      wait.listener.run();
     }
   }
 
@@ -229,7 +186,6 @@ public final class IngressGate implements HopExchange.Listener {
 
   /** Returns the number of queries. */
   private int sendQueries(HopWait wait) {
-    wait.wasQueried = true;
     int slot = wait.record.slot();
     int[] links = wait.path.links();
     int queryCount = 0;
@@ -250,18 +206,17 @@ public final class IngressGate implements HopExchange.Listener {
       if (queryCount >= MAX_QUERIES_PER_TICK) {
         break;
       }
-      int slot = slotWait.getIntKey();
       HopWait wait = slotWait.getValue();
       if (nowNanos - wait.nextQueryNanos < 0) {
         continue;
       }
       if (wait.queryPeriodNanos == FIRST_QUERY_NANOS) {
-        wait.entry.resumeUpdate();
+        wait.listener.run();
       }
       wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
       wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;
       queryCount += sendQueries(wait);
-      queriedSlots.add(slot);
+      queriedSlots.add(slotWait.getIntKey());
     }
     queriedSlots.forEach(hopWaits::getAndMoveToLast);
   }

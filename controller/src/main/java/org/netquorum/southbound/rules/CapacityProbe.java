@@ -1,0 +1,95 @@
+package org.netquorum.southbound.rules;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.TableKind;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.rules.DesiredState.MeterRate;
+import org.netquorum.southbound.session.OwnedSwitch;
+
+/**
+ * Tests whether a switch accepts further rules or meters. It adds some that no packet uses, behind
+ * all other commands, and deletes them at the first refusal or once the switch holds all.
+ */
+final class CapacityProbe {
+  // No path uses a label below 16.
+  private static final int IN_LABEL = 15;
+  private static final int OUT_LABEL = 14;
+
+  private static final DesiredState METER_STATE =
+      new DesiredState(null, new MeterRate(true, 1000), null);
+
+  private final Reconciler reconciler;
+  private final IntConsumer listener;
+  private final List<ProbeEntry> entries = new ArrayList<>();
+  private int acceptedCount;
+
+  private final class ProbeEntry extends FixedEntry {
+    ProbeEntry(RuleTable table, FlowRule rule) {
+      super(table, rule.getKey());
+    }
+
+    @Override
+    EntryPriority getPriority() {
+      return EntryPriority.PROBE;
+    }
+
+    @Override
+    Deletion getDeletion() {
+      return !isClaimed() && hasInstalledRule() ? Deletion.AT_ONCE : Deletion.NONE;
+    }
+
+    @Override
+    void onSucceeded(TableChange change) {
+      super.onSucceeded(change);
+      if (isClaimed() && ++acceptedCount == entries.size()) {
+        finish();
+      }
+    }
+
+    @Override
+    void onRefused(TableChange change, boolean isFinal) {
+      super.onRefused(change, isFinal);
+      if (isClaimed()) {
+        finish();
+      }
+    }
+  }
+
+  /** Starts the test. {@code listener} gets the number of entries that the switch accepted. */
+  CapacityProbe(
+      OwnedSwitch owned, Reconciler reconciler, TableKind kind, int count, IntConsumer listener) {
+    this.reconciler = reconciler;
+    this.listener = listener;
+    RuleTable table = owned.getRules();
+    Inventory inventory = table.getContext().inventory().get();
+    int[] links = inventory.getOutgoingLinks(owned.getIndex());
+    int port = links.length == 0 ? FlowRule.LOCAL_PORT : inventory.getSourcePort(links[0]);
+    for (int index = 0; entries.size() < count; index++) {
+      FlowRule rule =
+          table
+              .getPipeline()
+              .createHopRule(port, IN_LABEL, 0, OUT_LABEL, port)
+              .withPriority(1 + index);
+      ProbeEntry entry = new ProbeEntry(table, rule);
+      // An earlier probe may still hold the key.
+      if (kind == TableKind.METERS || table.tryAddFixedEntry(rule.getKey(), entry)) {
+        entry.setDesiredState(kind == TableKind.METERS ? METER_STATE : DesiredState.of(rule));
+        entries.add(entry);
+        reconciler.getRefusals().addRetry(entry, EntryPriority.PROBE);
+      }
+    }
+  }
+
+  /** Frees the entries, and reports the result so far. */
+  void finish() {
+    for (ProbeEntry entry : entries) {
+      entry.setDesiredState(DesiredState.EMPTY);
+      entry.attemptedSteps = 0;
+      reconciler.evaluate(entry);
+    }
+    listener.accept(acceptedCount);
+  }
+}

@@ -1,0 +1,73 @@
+package org.netquorum.southbound.rules;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.FlowKey;
+import org.netquorum.southbound.openflow.FlowRule;
+
+/**
+ * A rule that belongs to no reservation, and whose desired state is set from outside. A listed rule
+ * outside the layout is such an entry with an empty desired state.
+ */
+class FixedEntry extends RuleEntry {
+  private final FlowKey key;
+  private DesiredState desired = DesiredState.EMPTY;
+  private @Nullable FlowRule installedRule;
+
+  FixedEntry(RuleTable table, FlowKey key) {
+    super(table);
+    this.key = key;
+  }
+
+  /** Returns whether {@code state} is a change. */
+  boolean setDesiredState(DesiredState state) {
+    boolean isChange = !state.equals(desired);
+    desired = state;
+    return isChange;
+  }
+
+  /** A static rule outlasts the addition of its replacement, and any other rule goes at once. */
+  @Override
+  Deletion getDeletion() {
+    return !isClaimed() && installedRule != null && installedRule.hasCookieOf(0)
+        ? Deletion.AFTER_GRACE_PERIOD
+        : Deletion.NONE;
+  }
+
+  @Override
+  boolean needsRule(FlowKey removedKey, long cookie) {
+    return desired.rule() != null && getPriority() == EntryPriority.STATIC;
+  }
+
+  @Override
+  EntryPriority getPriority() {
+    return EntryPriority.STATIC;
+  }
+
+  @Override
+  DesiredState update() {
+    if (installedRule != null && installedRule.equals(desired.rule())) {
+      table.getStaticRules().onEntryConverged(this);
+    }
+    return desired;
+  }
+
+  @Override
+  boolean isClaimed() {
+    return !desired.equals(DesiredState.EMPTY);
+  }
+
+  @Override
+  void remove() {
+    table.removeFixedEntry(key, this);
+  }
+
+  @Override
+  @Nullable FlowRule getInstalledRule() {
+    return installedRule;
+  }
+
+  @Override
+  void setInstalledRule(@Nullable FlowRule rule) {
+    installedRule = rule;
+  }
+}

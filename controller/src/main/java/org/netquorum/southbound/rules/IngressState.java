@@ -1,0 +1,243 @@
+package org.netquorum.southbound.rules;
+
+import static org.netquorum.southbound.rules.MeterTable.ABSENT;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.rules.DesiredState.MeterRate;
+
+/**
+ * Everything that the ingress rule for one match depends on. The desired rule and the confirmations
+ * are pure functions of it, which keep these invariants:
+ *
+ * <ul>
+ *   <li>A rule starts to forward only to a visible path whose hops are confirmed.
+ *   <li>A meter never exceeds the booking of the path that its rule leads to. A move that changes
+ *       the rate therefore uses a second meter, so that one flow-mod changes both.
+ *   <li>An unreleased record that cannot forward has a drop rule; see also {@link OverlapGuard}.
+ * </ul>
+ *
+ * @param records released ones share the match with at most one other until they are retired
+ * @param convertedRule {@code installedRule} in the form and at the priority of this release
+ * @param installedRateKbps that of the installed rule's own meter, or {@code ABSENT}
+ * @param spareRateKbps that of {@code spareMeterId}, or {@code ABSENT}
+ * @param hops of the current path of the unreleased record
+ */
+record IngressState(
+    Pipeline pipeline,
+    Inventory inventory,
+    List<ReservationRecord> records,
+    long visibleIndex,
+    @Nullable FlowRule installedRule,
+    @Nullable FlowRule convertedRule,
+    long installedRateKbps,
+    int spareMeterId,
+    long spareRateKbps,
+    HopStatus hops,
+    Overlaps overlaps) {
+  private static final long MAX_RATE_KBPS = 0xffffffffL;
+
+  /**
+   * The overlapping matches of other reservations.
+   *
+   * @param mustStop whether a forwarding rule must be overwritten for a refused narrower match
+   */
+  record Overlaps(
+      boolean hasWider, boolean hasMissingNarrower, boolean hasRefusedNarrower, boolean mustStop) {
+    static final Overlaps NONE = new Overlaps(false, false, false, false);
+  }
+
+  static @Nullable ReservationRecord findUnreleased(List<ReservationRecord> records) {
+    for (ReservationRecord record : records) {
+      if (record.phase() != Phase.RELEASED) {
+        return record;
+      }
+    }
+    return null;
+  }
+
+  DesiredState computeDesiredState() {
+    ReservationRecord record = findUnreleased(records);
+    if (record == null) {
+      return DesiredState.of(isInstalledRuleObsolete() ? null : installedRule);
+    }
+    FlowRule dropRule =
+        Pipeline.createDropRule(RuleLayout.getIngressMatch(record), record.createdRevision());
+    if (mustStop()) {
+      return DesiredState.of(dropRule);
+    }
+    PathVersion path = record.getCurrentPath();
+    if (path != null) {
+      return computeActiveState(record, path, dropRule);
+    }
+    boolean keepsRule = isForwarding() && !isInstalledRuleObsolete();
+    return DesiredState.of(keepsRule ? installedRule : selectWritable(dropRule));
+  }
+
+  private DesiredState computeActiveState(
+      ReservationRecord record, PathVersion path, FlowRule dropRule) {
+    long rateKbps = computeRateKbps(record);
+    PathVersion installedPath = findInstalledPath(record);
+    boolean isOnPath = installedPath != null && installedPath.revision() == path.revision();
+    long bookedKbps = installedPath == null ? Long.MAX_VALUE : installedPath.bookedMbps() * 1000;
+    boolean isReady = hops == HopStatus.CONFIRMED && isVisible(record);
+    MeterRate meter;
+    FlowRule nextRule = null;
+    if (isOnPath && installedRateKbps != ABSENT) {
+      meter = isVisible(record) ? new MeterRate(false, rateKbps) : null;
+    } else if (installedPath != null
+        && !isOnPath
+        && hops == HopStatus.OVERDUE
+        && (installedRateKbps < Math.min(rateKbps, bookedKbps) || installedRateKbps > bookedKbps)) {
+      // Another writer has changed the meter of a rule that must stay on its earlier path.
+      meter = new MeterRate(true, Math.min(rateKbps, bookedKbps));
+      if (spareRateKbps == meter.rateKbps() && isVisible(record)) {
+        nextRule =
+            RuleLayout.getIngressRule(pipeline, inventory, record, installedPath, spareMeterId);
+      }
+    } else if (installedRule != null && installedRateKbps == rateKbps && rateKbps <= bookedKbps) {
+      meter = new MeterRate(false, rateKbps);
+      if (isReady) {
+        nextRule =
+            RuleLayout.getIngressRule(pipeline, inventory, record, path, installedRule.meterId());
+      }
+    } else {
+      // Any rate within the booking is safe, and resizes could keep the newest one out of reach.
+      meter = new MeterRate(true, rateKbps);
+      if (isReady && spareRateKbps != ABSENT && spareRateKbps <= path.bookedMbps() * 1000) {
+        nextRule = RuleLayout.getIngressRule(pipeline, inventory, record, path, spareMeterId);
+      }
+    }
+    FlowRule fallbackRule = selectFallbackRule(dropRule);
+    FlowRule writableRule = nextRule == null ? null : findWritableForm(nextRule);
+    if (writableRule != null) {
+      return new DesiredState(writableRule, meter, fallbackRule);
+    }
+    boolean keepsNoRule = installedRule == null && !needsDropRule(record, dropRule);
+    return new DesiredState(keepsNoRule ? null : fallbackRule, meter, fallbackRule);
+  }
+
+  /** Returns the rule for an active record whose next forwarding rule cannot be written. */
+  private @Nullable FlowRule selectFallbackRule(FlowRule dropRule) {
+    return selectWritable(
+        convertedRule == null || isInstalledRuleObsolete() ? dropRule : convertedRule);
+  }
+
+  /**
+   * A prompt installation saves the drop rule, unless a wider match would take its packets. For an
+   * interrupted record it also keeps the table entry until the hops are confirmed.
+   */
+  private boolean needsDropRule(ReservationRecord record, FlowRule dropRule) {
+    return spareRateKbps != ABSENT
+        && (overlaps.hasWider()
+            || (hops == HopStatus.OVERDUE && !dropRule.match().isMpls())
+            || (hops != HopStatus.CONFIRMED && record.confirmedRevision() != 0));
+  }
+
+  private @Nullable FlowRule selectWritable(FlowRule rule) {
+    FlowRule writable = findWritableForm(rule);
+    return writable == null ? installedRule : writable;
+  }
+
+  /** Returns null while {@code rule} could take packets from a narrower match. */
+  private @Nullable FlowRule findWritableForm(FlowRule rule) {
+    boolean hasSameCookie = installedRule != null && installedRule.cookie() == rule.cookie();
+    boolean startsForwarding = !rule.isDropRule() && !(isForwarding() && hasSameCookie);
+    if (hasLegacyPriority(installedRule)) {
+      // A change in place needs no free entry, so it precedes the conversion.
+      if (hasSameCookie && !rule.equals(convertedRule)) {
+        return startsForwarding && overlaps.hasRefusedNarrower()
+            ? null
+            : rule.withPriority(rule.match().getLegacyPriority());
+      }
+    } else if (installedRule != null && !startsForwarding) {
+      return rule;
+    }
+    return overlaps.hasMissingNarrower() || (!rule.isDropRule() && overlaps.hasRefusedNarrower())
+        ? null
+        : rule;
+  }
+
+  /** Returns whether the switch does with the match's packets what {@code record} states. */
+  boolean isReflected(ReservationRecord record) {
+    if (!isVisible(record)) {
+      return false;
+    }
+    PathVersion path = record.getCurrentPath();
+    if (path != null) {
+      return hops == HopStatus.CONFIRMED
+          && installedRateKbps == computeRateKbps(record)
+          && leadsTo(record, path)
+          && !mustStop();
+    }
+    if (!isForwarding()) {
+      return installedRule == null || findUnreleased(records) != null;
+    }
+    // An earlier reservation with this match may still forward the packets.
+    ReservationRecord holder = findHolder();
+    return holder != null && holder.phase() == Phase.ACTIVE;
+  }
+
+  private boolean mustStop() {
+    return overlaps.mustStop() && isForwarding() && !hasLegacyPriority(installedRule);
+  }
+
+  /** A record keeps its rule for as long as a read may return it as active, or as unreleased. */
+  private boolean isInstalledRuleObsolete() {
+    if (!isForwarding()) {
+      return findUnreleased(records) == null && records.stream().allMatch(this::isVisible);
+    }
+    ReservationRecord holder = findHolder();
+    return holder == null || (holder.phase() != Phase.ACTIVE && isVisible(holder));
+  }
+
+  private boolean isForwarding() {
+    return installedRule != null && !installedRule.isDropRule();
+  }
+
+  private boolean isVisible(ReservationRecord record) {
+    return record.modifiedIndex() <= visibleIndex;
+  }
+
+  /** Returns the record to one of whose booked paths the installed rule leads, or null. */
+  private @Nullable ReservationRecord findHolder() {
+    for (ReservationRecord record : records) {
+      if (findInstalledPath(record) != null) {
+        return record;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable PathVersion findInstalledPath(ReservationRecord record) {
+    for (PathVersion path : record.paths()) {
+      if (leadsTo(record, path)) {
+        return path;
+      }
+    }
+    return null;
+  }
+
+  boolean leadsTo(ReservationRecord record, PathVersion path) {
+    return convertedRule != null
+        && convertedRule.outLabel() == path.labels()[0]
+        && convertedRule.equals(
+            RuleLayout.getIngressRule(pipeline, inventory, record, path, convertedRule.meterId()));
+  }
+
+  /** Returns whether {@code rule} has the priority that release 0.1.0 gave to its match. */
+  static boolean hasLegacyPriority(@Nullable FlowRule rule) {
+    return rule != null && rule.priority() != rule.match().getPriority();
+  }
+
+  private static long computeRateKbps(ReservationRecord record) {
+    return Math.min(record.bandwidthMbps() * 1000, MAX_RATE_KBPS);
+  }
+}

@@ -1,0 +1,374 @@
+package org.netquorum.southbound.rules;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.TableKind;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
+import org.netquorum.southbound.rules.CommandWriter.Batch;
+import org.netquorum.southbound.rules.CommandWriter.SentCommand;
+import org.netquorum.southbound.rules.TableEntry.Deletion;
+import org.netquorum.southbound.rules.TableEntry.Stage;
+import org.netquorum.southbound.session.OwnedSwitch;
+import org.netquorum.southbound.session.Takeover;
+
+/**
+ * Writes the difference between the desired and the installed state of one switch, from one listing
+ * until the next. It knows no kind of rule: it decides only which {@link TableEntry} sends next.
+ *
+ * <ul>
+ *   <li>The rules that the listing lacks are written one {@link EntryPriority} after the other.
+ *   <li>An addition to a full table waits for the deletion of unused entries, which then skip their
+ *       grace period. Freed entries go to the highest priority.
+ *   <li>Otherwise additions precede deletions, and retries take what both leave.
+ * </ul>
+ */
+public final class Reconciler {
+  /** The time that an unused rule or meter stays, for the packets that are still on its path. */
+  private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Deletions get a quarter of a contended window, which favors a burst of new rules. Once the
+   * oldest is this long overdue they get half, which bounds their backlog: each other command
+   * causes at most one deletion.
+   */
+  private static final long DELETION_OVERDUE_NANOS = 5 * GRACE_PERIOD_NANOS;
+
+  /** Retries get this fraction of the free window, so they delay a new command only briefly. */
+  private static final int RETRY_DIVISOR = 4;
+
+  private final Scheduler scheduler;
+  private final OwnedSwitch owned;
+  private final CommandWriter writer;
+  private final TableOccupancy rules;
+  private final TableOccupancy meters;
+  private final List<TableOccupancy> tables;
+  private final RefusalTracker refusals;
+  private final BacklogDetector backlogDetector;
+  private final EntryQueue queued = new EntryQueue();
+  private final Runnable flushTask = this::flush;
+
+  /** The lowest priority that may send. It advances whenever nothing is in flight. */
+  private EntryPriority phase = EntryPriority.STATIC;
+
+  /** The remainder of the deletions' share in quarters of a command, for the next batch. */
+  private int deletionCredit;
+
+  /** Unless this is set, due deletions wait for the next batch or probe, which saves a write. */
+  private boolean startsBatchForDeletions;
+
+  private @Nullable Runnable afterDeletionsTask;
+  private long awaitedDueNanos;
+  private boolean isFlushScheduled;
+  private boolean hasWrittenDifference;
+  private boolean isOpen;
+
+  public Reconciler(OwnedSwitch owned, CommandWriter writer, Runnable rereadTables) {
+    this.owned = owned;
+    this.writer = writer;
+    scheduler = owned.getRules().getContext().scheduler();
+    backlogDetector = new BacklogDetector(owned);
+    refusals =
+        new RefusalTracker(
+            owned,
+            () ->
+                scheduler.execute(() -> {
+                  if (isOpen) {
+                    rereadTables.run();
+                  }
+                }));
+    rules = new TableOccupancy(new TableLimit(owned, TableKind.RULES, this));
+    meters = new TableOccupancy(new TableLimit(owned, TableKind.METERS, this));
+    tables = List.of(rules, meters);
+  }
+
+  RefusalTracker getRefusals() {
+    return refusals;
+  }
+
+  TableOccupancy getOccupancy(TableKind kind) {
+    return kind == TableKind.RULES ? rules : meters;
+  }
+
+  /** Returns whether the switch has processed the difference from its listing. */
+  public boolean hasWrittenDifference() {
+    return hasWrittenDifference;
+  }
+
+  /** Runs {@code task} once the deletions that are deferred now have been sent. One call only. */
+  void runAfterDeletions(Runnable task) {
+    afterDeletionsTask = task;
+    awaitedDueNanos = scheduler.getNanos() + GRACE_PERIOD_NANOS;
+  }
+
+  /** Queues the entries of a listed switch by their listed priorities. */
+  void start(List<RuleEntry> entries) {
+    isOpen = true;
+    entries.forEach(this::enqueue);
+    scheduleFlush();
+  }
+
+  /** Discards all queued commands. */
+  void close() {
+    isOpen = false;
+    backlogDetector.close();
+  }
+
+  /** An input of {@code entry} has changed. */
+  void enqueue(TableEntry entry) {
+    entry.attemptedSteps = 0;
+    if (isOpen && entry.stage != Stage.IN_FLIGHT && !tryDefer(entry)) {
+      addToQueue(entry);
+    }
+  }
+
+  /** Evaluates {@code entry} within this call, so that its confirmation waits in no queue. */
+  void evaluate(TableEntry entry) {
+    if (entry.stage != Stage.IN_FLIGHT && !tryDefer(entry)) {
+      if (entry.findNextChange() == null) {
+        refusals.removeIfConverged(entry);
+      } else {
+        addToQueue(entry);
+      }
+    }
+  }
+
+  private void addToQueue(TableEntry entry) {
+    if (entry.stage != Stage.QUEUED) {
+      entry.stage = Stage.QUEUED;
+      queued.add(entry, entry.listedPriority.precedes(phase) ? phase : entry.listedPriority);
+      scheduleFlush();
+    }
+  }
+
+  private boolean tryDefer(TableEntry entry) {
+    Deletion deletion = entry.getDeletion();
+    if (deletion == Deletion.NONE || entry.attemptedSteps != 0) {
+      return false;
+    }
+    if (entry.stage != Stage.DEFERRED) {
+      boolean isDue = deletion == Deletion.AT_ONCE;
+      entry.stage = Stage.DEFERRED;
+      entry.dueNanos = scheduler.getNanos() + (isDue ? 0 : GRACE_PERIOD_NANOS);
+      (entry instanceof RuleEntry ? rules : meters).addDeferred(entry, isDue);
+      if (isDue) {
+        startsBatchForDeletions = true;
+        scheduleFlush();
+      }
+    }
+    return true;
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      scheduler.execute(flushTask);
+    }
+  }
+
+  public void tick(long nowNanos, int elapsedTicks) {
+    writer.tick(elapsedTicks);
+    backlogDetector.tick(elapsedTicks, queued.getSize());
+    refusals.tick(nowNanos);
+    rules.getLimit().tick(nowNanos);
+    meters.getLimit().tick(nowNanos);
+    if (refusals.hasRetries()) {
+      scheduleFlush();
+    }
+    if (hasDeletionDue(nowNanos) && writer.isProbeDue(nowNanos) && isOpen) {
+      startsBatchForDeletions = true;
+      sendBatch();
+    }
+    if (afterDeletionsTask != null
+        && nowNanos - awaitedDueNanos >= 0
+        && !hasDeletionDue(awaitedDueNanos)) {
+      scheduler.execute(afterDeletionsTask);
+      afterDeletionsTask = null;
+    }
+  }
+
+  private void flush() {
+    isFlushScheduled = false;
+    if (isOpen) {
+      sendBatch();
+    }
+  }
+
+  private void sendBatch() {
+    int freeCount = writer.getFreeCount();
+    sendWaiting();
+    sendQueued(allocateDeletionShare(freeCount));
+    if (startsBatchForDeletions || writer.hasOpenBatch()) {
+      sendDueDeletions();
+    }
+    sendQueued(0);
+    sendWaiting();
+    boolean hasBacklog = writer.getFreeCount() <= 0 || !queued.isEmpty();
+    if (phase == EntryPriority.NEW && (writer.hasOpenBatch() || writer.getInFlightCount() == 0)) {
+      sendRetries(Math.max(0, writer.getFreeCount() - Math.ceilDiv(freeCount, RETRY_DIVISOR)));
+      sendWaiting();
+    }
+    if (writer.hasOpenBatch()) {
+      writer.endBatch(hasBacklog);
+    } else if (writer.getInFlightCount() == 0) {
+      markDifferenceWritten();
+    }
+  }
+
+  /** Returns how many of the next {@code freeCount} commands are reserved for deletions. */
+  private int allocateDeletionShare(int freeCount) {
+    long nowNanos = scheduler.getNanos();
+    if (freeCount <= 0 || !hasDeletionDue(nowNanos)) {
+      return 0;
+    }
+    deletionCredit += hasDeletionDue(nowNanos - DELETION_OVERDUE_NANOS) ? 2 * freeCount : freeCount;
+    int deletionCount = deletionCredit / 4;
+    deletionCredit %= 4;
+    return deletionCount;
+  }
+
+  private boolean hasDeletionDue(long nanos) {
+    return rules.hasDeletionDue(nanos) || meters.hasDeletionDue(nanos);
+  }
+
+  private void sendQueued(int reservedCount) {
+    while (writer.getFreeCount() > reservedCount) {
+      TableEntry entry = queued.poll(phase);
+      if (entry != null) {
+        backlogDetector.onDequeued();
+        if (entry.stage == Stage.QUEUED) {
+          sendNextChange(entry);
+        }
+      } else if (phase == EntryPriority.NEW
+          || writer.getInFlightCount() > 0
+          || tables.stream().anyMatch(TableOccupancy::hasWaitingEntries)) {
+        return;
+      } else {
+        phase = EntryPriority.values()[phase.ordinal() + 1];
+      }
+    }
+  }
+
+  private void sendDueDeletions() {
+    long nowNanos = scheduler.getNanos();
+    while (writer.getFreeCount() > 0 && hasDeletionDue(nowNanos)) {
+      sendNextChange((rules.hasOlderDeletion(meters) ? rules : meters).removeDeferred());
+    }
+    startsBatchForDeletions = hasDeletionDue(nowNanos);
+  }
+
+  private void sendWaiting() {
+    for (TableOccupancy table : tables) {
+      TableEntry entry;
+      while (writer.getFreeCount() > 0 && (entry = table.pollWaitingOrDeferred()) != null) {
+        sendNextChange(entry);
+      }
+    }
+  }
+
+  /** A switch may reorder a batch, so its retries have one priority. */
+  private void sendRetries(int reservedCount) {
+    EntryPriority priority = refusals.getRetryPriority();
+    TableEntry entry;
+    while (writer.getFreeCount() > reservedCount
+        && (entry = refusals.pollRetry(priority)) != null) {
+      sendNextChange(entry);
+    }
+  }
+
+  private void sendNextChange(TableEntry entry) {
+    entry.stage = Stage.IDLE;
+    TableChange change = entry.findNextChange();
+    if (change == null) {
+      refusals.removeIfConverged(entry);
+      return;
+    }
+    TableOccupancy table = getOccupancy(change.getKind());
+    if (change.entryDelta() > 0 && table.tryAddWaiting(entry)) {
+      return;
+    }
+    entry.stage = Stage.IN_FLIGHT;
+    entry.attemptedSteps |= (byte) change.step().getBit();
+    entry.onSent(change);
+    writer.send(entry, change, table.onSent(change));
+  }
+
+  public void onBarrierReply(int xid) {
+    Batch batch = writer.completeBatch(xid);
+    if (batch == null) {
+      return;
+    }
+    // In this order, a refusal sees the most entries that the switch can have held at the time.
+    for (SentCommand sent : batch.commands()) {
+      if (sent.error == null && sent.change.entryDelta() > 0) {
+        finishCommand(sent);
+      }
+    }
+    for (SentCommand sent : batch.commands()) {
+      if (sent.error != null) {
+        handleRefusal(sent, sent.error);
+      }
+    }
+    for (SentCommand sent : batch.commands()) {
+      if (sent.error == null && sent.change.entryDelta() <= 0) {
+        finishCommand(sent);
+      }
+    }
+    for (SentCommand sent : batch.commands()) {
+      sent.entry.stage = Stage.IDLE;
+      evaluate(sent.entry);
+    }
+    retryIntoFreeEntries(rules);
+    retryIntoFreeEntries(meters);
+    if (!batch.hadBacklog()) {
+      markDifferenceWritten();
+    }
+    scheduleFlush();
+  }
+
+  /** Refused entries compete for a freed entry at once, and not only at their next retry. */
+  private void retryIntoFreeEntries(TableOccupancy table) {
+    int freedCount = table.takeFreedCount();
+    if (freedCount > 0) {
+      for (TableEntry entry : refusals.selectRefused(table.getLimit().getCondition(), freedCount)) {
+        entry.attemptedSteps = 0;
+        table.addWaiting(entry);
+      }
+    }
+  }
+
+  private void finishCommand(SentCommand sent) {
+    getOccupancy(sent.change.getKind()).onAnswered(sent);
+    sent.entry.attemptedSteps = 0;
+    sent.entry.wasTableFull = false;
+    sent.entry.onSucceeded(sent.change);
+  }
+
+  /** The first refusal of an addition only shows the limit, if a deletion can free an entry. */
+  private void handleRefusal(SentCommand sent, ErrorReply error) {
+    TableEntry entry = sent.entry;
+    TableOccupancy table = getOccupancy(sent.change.getKind());
+    table.onAnswered(sent);
+    boolean isTableFull = sent.change.entryDelta() > 0 && error.isTableFull();
+    if (isTableFull) {
+      table.getLimit().learn(table.getInstalledCount());
+    }
+    boolean isProbe = entry.getPriority() == EntryPriority.PROBE && sent.change.entryDelta() > 0;
+    boolean isFinal = isProbe || !isTableFull || entry.wasTableFull || !table.hasUnusedEntries();
+    entry.wasTableFull |= isTableFull;
+    if (!isFinal) {
+      entry.attemptedSteps = 0;
+    } else if (!isProbe) {
+      refusals.addRefusal(entry, sent.change.command(), error, scheduler.getNanos());
+    }
+    entry.onRefused(sent.change, isFinal);
+  }
+
+  private void markDifferenceWritten() {
+    if (!hasWrittenDifference) {
+      hasWrittenDifference = true;
+      owned.recordStep(Takeover.Step.RECONCILED);
+    }
+  }
+}

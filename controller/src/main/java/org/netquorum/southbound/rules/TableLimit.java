@@ -1,0 +1,149 @@
+package org.netquorum.southbound.rules;
+
+import static org.netquorum.model.TableKind.NO_LIMIT;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.TableKind;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.session.OwnedSwitch;
+
+/**
+ * The number of rules or meters that one switch holds at most: the declared limit, or the lower
+ * count at which the switch last refused an addition as full. Without a declared limit that count
+ * is reported, so that admission books against it.
+ *
+ * <p>Paths avoid a switch that is full or refuses, so soon no command tests it any more. A {@link
+ * CapacityProbe} therefore ends the condition once the switch accepts an entry, and the learned
+ * limit once it accepts one more than that.
+ */
+final class TableLimit {
+  private static final long SYNCHRONIZATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Probes take at most this fraction of the switch's time. */
+  private static final int PROBE_TIME_DIVISOR = 20;
+
+  /** A limit further away than this and than a quarter of itself refuses no request. */
+  private static final int MIN_PROBED_DISTANCE = 64;
+
+  private static final int MAX_PROBE_COUNT = 16_384;
+
+  private final OwnedSwitch owned;
+  private final SwitchContext context;
+  private final TableKind kind;
+  private final Reconciler reconciler;
+  private int declared;
+  private int learned = NO_LIMIT;
+
+  /** Whether the state lacks the last change of {@code learned}. */
+  private boolean isUnlogged;
+
+  private long nextSynchronizationNanos;
+  private long nextProbeNanos;
+  private @Nullable CapacityProbe probe;
+
+  TableLimit(OwnedSwitch owned, TableKind kind, Reconciler reconciler) {
+    this.owned = owned;
+    this.kind = kind;
+    this.reconciler = reconciler;
+    context = owned.getRules().getContext();
+    nextProbeNanos = context.scheduler().getNanos();
+    synchronize(nextProbeNanos);
+  }
+
+  int get() {
+    return Math.min(declared, learned);
+  }
+
+  SwitchCondition getCondition() {
+    return kind == TableKind.RULES ? SwitchCondition.REFUSED_RULE : SwitchCondition.REFUSED_METER;
+  }
+
+  /** Reads the limits of the state, and reports what it lacks. Another owner may have reported. */
+  private void synchronize(long nowNanos) {
+    nextSynchronizationNanos = nowNanos + SYNCHRONIZATION_PERIOD_NANOS;
+    int switchIndex = owned.getIndex();
+    declared = kind.getDeclaredLimit(context.inventory().get().getSwitchAttributes(switchIndex));
+    int logged = context.learnedLimits().get(switchIndex, kind);
+    if (declared == NO_LIMIT) {
+      isUnlogged &= logged != learned;
+      learned = isUnlogged ? learned : logged;
+    }
+    int expected = declared == NO_LIMIT ? learned : NO_LIMIT;
+    if (logged != expected) {
+      context.tableLimitListener().onTableLimitLearned(switchIndex, kind, expected);
+    }
+  }
+
+  /** The switch has refused an addition as full while it held {@code installedCount} entries. */
+  void learn(int installedCount) {
+    boolean isFirst = learned == NO_LIMIT;
+    isUnlogged |= installedCount != learned;
+    learned = installedCount;
+    if (isFirst) {
+      synchronize(context.scheduler().getNanos());
+    }
+  }
+
+  void onAccepted(int installedCount) {
+    if (installedCount > learned) {
+      learn(installedCount);
+    }
+  }
+
+  void tick(long nowNanos) {
+    if (nowNanos - nextSynchronizationNanos >= 0) {
+      synchronize(nowNanos);
+    }
+    if ((learned != NO_LIMIT || owned.hasCondition(getCondition()))
+        && probe == null
+        && nowNanos - nextProbeNanos >= 0
+        && !reconciler.getRefusals().hasRefusal(getCondition())) {
+      startProbe(nowNanos);
+    }
+  }
+
+  private void startProbe(long startNanos) {
+    int probedLimit = learned;
+    long distance = (long) learned + 1 - reconciler.getOccupancy(kind).getInstalledCount();
+    boolean reachesLimit =
+        learned < declared
+            && distance <= Math.clamp(learned / 4, MIN_PROBED_DISTANCE, MAX_PROBE_COUNT);
+    if (!reachesLimit && !owned.hasCondition(getCondition())) {
+      return;
+    }
+    int count = reachesLimit ? (int) Math.max(1, distance) : 1;
+    probe =
+        new CapacityProbe(
+            owned,
+            reconciler,
+            kind,
+            count,
+            acceptedCount -> {
+              long nowNanos = context.scheduler().getNanos();
+              nextProbeNanos =
+                  nowNanos
+                      + Math.max(
+                          MIN_PROBE_PAUSE_NANOS, PROBE_TIME_DIVISOR * (nowNanos - startNanos));
+              probe = null;
+              if (acceptedCount > 0 && !reconciler.getRefusals().hasRefusal(getCondition())) {
+                owned.clearCondition(getCondition());
+              }
+              if (acceptedCount == count && learned > probedLimit) {
+                learn(NO_LIMIT);
+              }
+            });
+  }
+
+  boolean isProbing() {
+    return probe != null;
+  }
+
+  void cancelProbe() {
+    if (probe != null) {
+      probe.finish();
+    }
+  }
+}
