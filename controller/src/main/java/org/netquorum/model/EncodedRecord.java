@@ -237,6 +237,11 @@ public sealed class EncodedRecord permits RecordBuffer {
     return (data[offset + FLAGS] & HAS_MATCH) != 0;
   }
 
+  /** Copies the result of {@link TrafficMatch#toFields} to {@code target}. Requires a match. */
+  public final void copyMatchFields(int[] target) {
+    System.arraycopy(data, offset + getMatchOffset(), target, 0, TrafficMatch.FIELD_COUNT);
+  }
+
   /** Requires a match. */
   public final int getInPort() {
     return data[offset + getMatchOffset()];

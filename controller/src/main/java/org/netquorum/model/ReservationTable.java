@@ -51,6 +51,7 @@ public interface ReservationTable {
   /** Returns the current index, which loading a snapshot replaces. */
   ReservationIndex getIndex();
 
+  /** Returns the logged limit of the switch, or {@link TableKind#NO_LIMIT}. Any thread. */
   default int getLearnedLimit(int switchIndex, TableKind kind) {
     return TableKind.NO_LIMIT;
   }
@@ -74,6 +75,7 @@ public interface ReservationTable {
     /** Every replica calls it for every change, so it must decode only what it needs. */
     default void onRecordChanged(RecordChange change) {}
 
+    /** The graph has changed. A change of attributes alone causes no call. */
     default void onInventoryChanged(Inventory inventory) {}
 
     /**

@@ -1,6 +1,7 @@
 package org.netquorum.model;
 
 import java.util.Objects;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.inventory.SwitchAttributes;
 
 /** The kinds of entries that are booked on a switch. Ordinals are stored on disk. */
@@ -10,6 +11,9 @@ public enum TableKind {
 
   public static final int NO_LIMIT = Integer.MAX_VALUE;
 
+  /** The rules of the pipeline and of link probes that every switch holds. */
+  private static final int FIXED_RULE_COUNT = 5;
+
   private final String attributeName;
 
   TableKind(String attributeName) {
@@ -18,6 +22,11 @@ public enum TableKind {
 
   public String getAttributeName() {
     return attributeName;
+  }
+
+  /** Returns an upper bound on the entries of the switch that belong to no reservation. */
+  public int countStaticEntries(Inventory inventory, int switchIndex) {
+    return this == RULES ? FIXED_RULE_COUNT + inventory.getOutgoingLinks(switchIndex).length : 0;
   }
 
   /** Returns the limit that the inventory declares, or {@link #NO_LIMIT}. */

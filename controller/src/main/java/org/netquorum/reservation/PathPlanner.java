@@ -18,6 +18,8 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathFinder;
@@ -124,19 +126,13 @@ public final class PathPlanner {
       long bandwidthMbps,
       List<PathVersion> heldPaths,
       IntToLongFunction contendedMbps) {
-    PathResult result =
-        findBestPath(bookings, demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths));
+    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, heldPaths);
+    PathResult result = findBestPath(bookings, demand, path);
     return new Plan(
         bookings.getInventory().getRevision(),
         result,
         result instanceof PathResult.Found(int[] links)
-            ? addAlternative(
-                links,
-                bookings,
-                demand,
-                link -> bandwidthMbps + contendedMbps.applyAsLong(link),
-                heldPaths,
-                linkStates::getState)
+            ? addAlternative(links, bookings, demand, path, contendedMbps, linkStates::getState)
             : List.of(),
         result instanceof PathResult.NoCapacity
             ? findBlockingSwitch(bookings, demand, bandwidthMbps, heldPaths)
@@ -151,6 +147,10 @@ public final class PathPlanner {
   public RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
     boolean wasCurrent = linkStates.isCurrent();
+    if (SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null) {
+      return new RestorationSearch(
+          List.of(), /* excludedUncertain= */ false, /* excludedFull= */ true);
+    }
     RestorationSearch fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
     return fresh.candidates().isEmpty() && (fresh.excludedUncertain() || !wasCurrent)
         ? new RestorationSearch(
@@ -163,7 +163,8 @@ public final class PathPlanner {
 
   /** Returns the full links without which {@code record} would have a path. */
   public int[] findBlockingLinks(LinkBookings bookings, ReservationRecord record) {
-    return findBestPath(bookings, record.demand(), record.bandwidthMbps(), record.paths())
+    return findBestPath(
+                bookings, record.demand(), PathRequirement.ofMove(record, record.bandwidthMbps()))
             instanceof PathResult.NoCapacity(int[] fullLinks)
         ? fullLinks
         : IntArrays.EMPTY_ARRAY;
@@ -191,12 +192,13 @@ public final class PathPlanner {
       IntToLongFunction contendedMbps,
       IntFunction<LinkState> states) {
     boolean[] excludedFull = {false};
+    PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
     SearchResult result =
         findLinks(
             bookings,
             record.demand(),
             link -> {
-              boolean fits = bookings.canAddPath(link, record.bandwidthMbps(), record.paths());
+              boolean fits = bookings.canAddPath(link, path);
               excludedFull[0] |= !fits;
               return fits;
             },
@@ -205,12 +207,7 @@ public final class PathPlanner {
         result.links() == null
             ? List.of()
             : addAlternative(
-                result.links(),
-                bookings,
-                record.demand(),
-                link -> record.bandwidthMbps() + contendedMbps.applyAsLong(link),
-                record.paths(),
-                states),
+                result.links(), bookings, record.demand(), path, contendedMbps, states),
         result.excludedUncertain(),
         excludedFull[0]);
   }
@@ -222,12 +219,12 @@ public final class PathPlanner {
   public PathResult findBestPath(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
     return findBestPath(
-        bookings, demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths));
+        bookings, demand, PathRequirement.ofRequest(demand, bandwidthMbps, heldPaths));
   }
 
-  private PathResult findBestPath(LinkBookings bookings, Demand demand, IntPredicate hasCapacity) {
+  private PathResult findBestPath(LinkBookings bookings, Demand demand, PathRequirement path) {
     IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
-    PathQuery query = createQuery(demand, hasCapacity, isAvoided);
+    PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), isAvoided);
     PathResult result = pathFinders.apply(bookings.getInventory()).findPath(query, linkStates);
     return result instanceof PathResult.NoCapacity(int[] fullLinks)
         ? new PathResult.NoCapacity(Arrays.stream(fullLinks).filter(isAvoided.negate()).toArray())
@@ -240,9 +237,8 @@ public final class PathPlanner {
     if (avoidedSwitches.getSwitches(inventory).isEmpty()) {
       return null;
     }
-    PathQuery query =
-        createQuery(
-            demand, link -> bookings.canAddPath(link, bandwidthMbps, heldPaths), _ -> false);
+    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, heldPaths);
+    PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), _ -> false);
     // A switch that leaves barriers unanswered often has stale links too.
     int[] links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
     return links == null
@@ -258,11 +254,14 @@ public final class PathPlanner {
       int[] bestLinks,
       LinkBookings bookings,
       Demand demand,
-      IntToLongFunction requiredMbps,
-      List<PathVersion> heldPaths,
+      PathRequirement path,
+      IntToLongFunction contendedMbps,
       IntFunction<LinkState> states) {
     IntPredicate isUncontended =
-        link -> bookings.canAddPath(link, requiredMbps.applyAsLong(link), heldPaths);
+        link ->
+            bookings.canAddPath(link, path)
+                && bookings.hasCapacity(
+                    link, path.bandwidthMbps() + contendedMbps.applyAsLong(link), path.heldPaths());
     // Contention does not justify a damped link.
     IntPredicate isUndamped = link -> states.apply(link) != LinkState.DAMPED;
     int[] alternative =

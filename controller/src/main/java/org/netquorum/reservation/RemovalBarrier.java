@@ -113,7 +113,7 @@ public final class RemovalBarrier {
   }
 
   private static boolean hasNewRemoval(Inventory previous, Inventory inventory) {
-    return inventory.getRevision() != previous.getRevision()
+    return inventory.getGraphRevision() != previous.getGraphRevision()
         && IntStream.range(0, inventory.getSwitchCount())
             .filter(inventory::isSwitchRemoved)
             .anyMatch(

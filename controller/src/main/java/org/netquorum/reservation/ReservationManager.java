@@ -18,12 +18,14 @@ import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.TableLimitListener;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.LostLabelProposer;
 import org.netquorum.reservation.installation.RenewalProposer;
 import org.netquorum.reservation.installation.RetirementProposer;
+import org.netquorum.reservation.installation.TableLimitProposer;
 import org.netquorum.reservation.installation.TruncationProposer;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.request.ReservationReader;
@@ -86,6 +88,7 @@ public final class ReservationManager {
   private final RenewalProposer renewals;
   private final Restorer restorer;
   private final LostLabelProposer lostLabels;
+  private final TableLimitProposer tableLimits;
   private final TruncationProposer truncations;
   private final PathSearch leaderPathSearch;
 
@@ -150,6 +153,7 @@ public final class ReservationManager {
     renewals = new RenewalProposer(log, state, scheduler);
     truncations = new TruncationProposer(log, state);
     lostLabels = new LostLabelProposer(log, state);
+    tableLimits = new TableLimitProposer(log, state);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
     state.addListener(installs);
     state.addDecisionListener(writes);
@@ -266,6 +270,10 @@ public final class ReservationManager {
 
   public LostLabelListener getLostLabelListener() {
     return lostLabels;
+  }
+
+  public TableLimitListener getTableLimitListener() {
+    return tableLimits;
   }
 
   public InstallListener getInstallListener() {

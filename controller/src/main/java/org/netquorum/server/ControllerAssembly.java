@@ -212,7 +212,7 @@ public final class ControllerAssembly {
             network.openChannel(switchThread, HOP_TOPIC),
             network.getHealth(),
             reservations.getInstallListener(),
-            (_, _, _) -> {},
+            reservations.getTableLimitListener(),
             reservations.getMissingRuleListener(),
             reservations.getLostLabelListener(),
             reservations.getStoppedPathListener(),

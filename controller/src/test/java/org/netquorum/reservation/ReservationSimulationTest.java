@@ -52,7 +52,7 @@ class ReservationSimulationTest {
       textBlock =
           """
           book a path without checking it ~ admission/PathRules \
-          ~ bookings.canAddPath(link, bandwidthMbps, heldPaths) \
+          ~ bookings.canAddPath(link, path) \
           ~ true ~ P2 is violated
           book half of the bandwidth ~ state/LinkBookings \
           ~ bookedMbps = record.getBookedMbps(path); ~ bookedMbps = record.getBookedMbps(path) / 2; \

@@ -163,7 +163,7 @@ class StateGrowthTest {
   }
 
   private long countInstalled(int hopCount) {
-    return cluster.getState().findRecords(_ -> true, _ -> false).stream()
+    return cluster.getState().copyRecords().toList().stream()
         .filter(record -> record.phase() == Phase.ACTIVE && record.isConfirmed())
         .filter(record -> record.getCurrentPath().links().length == hopCount)
         .count();

@@ -7,13 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.StateSize;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
@@ -33,8 +34,12 @@ final class PathRules {
   }
 
   Outcome createRecord(MemoryBudget budget, Request request, Demand demand, boolean isAwaited) {
-    int[] links =
-        selectCandidate(request.getCandidatesList(), demand, request.getBandwidthMbps(), List.of());
+    long bandwidthMbps = request.getBandwidthMbps();
+    if (SwitchShortage.findForRequest(state.getBookings(), demand, bandwidthMbps, null) != null) {
+      return Outcome.NO_CAPACITY;
+    }
+    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, List.of());
+    int[] links = selectCandidate(request.getCandidatesList(), demand, path);
     if (links == null || state.awaitsLostLabels(demand.source())) {
       return Outcome.CONFLICT;
     }
@@ -70,7 +75,11 @@ final class PathRules {
       long bandwidthMbps,
       List<Route> candidates,
       boolean isAwaited) {
-    int[] links = selectCandidate(candidates, record.demand(), bandwidthMbps, record.paths());
+    if (SwitchShortage.findForMove(state.getBookings(), record, bandwidthMbps) != null) {
+      return Outcome.NO_CAPACITY;
+    }
+    int[] links =
+        selectCandidate(candidates, record.demand(), PathRequirement.ofMove(record, bandwidthMbps));
     if (links == null || !record.canAddPath()) {
       return Outcome.CONFLICT;
     }
@@ -86,10 +95,10 @@ final class PathRules {
   }
 
   /** Returns {@code CONFLICT} unless every link that caused {@code refusal} is still full. */
-  Outcome checkRefusal(Refusal refusal, long bandwidthMbps, List<PathVersion> heldPaths) {
+  Outcome checkRefusal(Refusal refusal, PathRequirement path) {
     for (int index = 0; index < refusal.getFullLinksCount(); index++) {
       int link = refusal.getFullLinks(index);
-      if (!isKnownLink(link) || state.getBookings().canAddPath(link, bandwidthMbps, heldPaths)) {
+      if (!isKnownLink(link) || state.getBookings().canAddPath(link, path)) {
         return Outcome.CONFLICT;
       }
     }
@@ -97,14 +106,13 @@ final class PathRules {
   }
 
   private int @Nullable [] selectCandidate(
-      List<Route> candidates, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+      List<Route> candidates, Demand demand, PathRequirement path) {
     LinkBookings bookings = state.getBookings();
     for (Route candidate : candidates) {
       int[] links = new int[candidate.getLinksCount()];
       Arrays.setAll(links, candidate::getLinks);
       if (isValidPath(links, demand)
-          && Arrays.stream(links)
-              .allMatch(link -> bookings.canAddPath(link, bandwidthMbps, heldPaths))) {
+          && Arrays.stream(links).allMatch(link -> bookings.canAddPath(link, path))) {
         return links;
       }
     }

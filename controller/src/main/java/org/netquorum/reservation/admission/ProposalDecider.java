@@ -10,6 +10,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
@@ -95,6 +96,7 @@ final class ProposalDecider {
               .getStoppedPaths()
               .getPathsList()
               .forEach(path -> decideTruncation(pending, path));
+      case LEARNED_LIMIT -> decideLearnedLimit(pending, proposal.getLearnedLimit());
       case LOST_LABELS -> decideLostLabels(pending, proposal.getLostLabels());
       case KIND_NOT_SET -> {}
     }
@@ -129,6 +131,13 @@ final class ProposalDecider {
         && record.canTruncatePath(path.getPathRevision())) {
       log.getWriter()
           .addTruncatePath(path.getSlot(), LegRole.FORWARD_PRIMARY, path.getPathRevision());
+      log.endDecision(DecisionCause.SWITCH_REPORT, pending);
+    }
+  }
+
+  private void decideLearnedLimit(PendingProposal pending, LearnedLimit limit) {
+    if (state.getBookings().getTables().isChangedBy(limit)) {
+      log.getWriter().addLearnedLimit(limit);
       log.endDecision(DecisionCause.SWITCH_REPORT, pending);
     }
   }

@@ -9,20 +9,25 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.SwitchShortage;
+import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.runtime.Scheduler;
 
 /**
  * Keeps a release or shrink in progress from causing a definite refusal. The log books the
- * bandwidth, labels and slot until the confirmation. A request that may fit without them is
- * deferred until the confirmation arrives. If none arrives in time, the request gets a retryable
- * error instead of the refusal.
+ * bandwidth, labels, table entries and slot until the confirmation. A request that may fit without
+ * them is deferred until the confirmation arrives. If none arrives in time, the request gets a
+ * retryable error instead of the refusal.
  *
  * <p>A request waits only for releases that the first scan after its refusal finds. Later ones are
  * concurrent with it, and waiting for them too could last for ever.
@@ -66,15 +71,15 @@ final class RefusalDeferrals {
    * Returns {@code outcome} if it may be decided now, or {@code RELEASE_UNCONFIRMED}, or null after
    * arranging a call of {@code retry}, which must decide the request again.
    *
-   * @param heldPaths the paths that the request's reservation already books
+   * @param record the reservation that the request resizes
    */
   @Nullable Outcome checkOutcome(
       PendingProposal pending,
       Request request,
-      List<PathVersion> heldPaths,
+      @Nullable ReservationRecord record,
       Outcome outcome,
       Runnable retry) {
-    if (!mayDependOnRelease(request, heldPaths, outcome)) {
+    if (!mayDependOnRelease(request, record, outcome)) {
       return outcome;
     }
     if (pending.deferral == null) {
@@ -84,8 +89,8 @@ final class RefusalDeferrals {
     long elapsedNanos = scheduler.getNanos() - deferral.startNanos();
     long remainingNanos = RELEASE_TIMEOUT_NANOS - elapsedNanos;
     if (scanCount > deferral.scanCount()) {
-      if (releases.recent().findFirstScan(request, heldPaths, outcome) > deferral.scanCount()) {
-        return releases.expired().findFirstScan(request, heldPaths, outcome) == NO_RELEASE
+      if (releases.recent().findFirstScan(request, record, outcome) > deferral.scanCount()) {
+        return releases.expired().findFirstScan(request, record, outcome) == NO_RELEASE
             ? outcome
             : Outcome.RELEASE_UNCONFIRMED;
       }
@@ -112,25 +117,47 @@ final class RefusalDeferrals {
 
   /** A test without a scan of the records, which lets most refusals pass at once. */
   private boolean mayDependOnRelease(
-      Request request, List<PathVersion> heldPaths, Outcome outcome) {
+      Request request, @Nullable ReservationRecord record, Outcome outcome) {
     return switch (outcome) {
       case STATE_FULL, LABELS_EXHAUSTED -> state.findNextAwaitedSlot(0) >= 0;
-      case NO_CAPACITY ->
-          state.findNextAwaitedSlot(0) >= 0
-              && findRetiringLinks(request, heldPaths).findAny().isPresent();
+      case NO_CAPACITY -> {
+        if (state.findNextAwaitedSlot(0) < 0) {
+          yield false;
+        }
+        SwitchShortage shortage = findShortage(request, record);
+        yield shortage == null
+            ? findRetiringLinks(request, record).findAny().isPresent()
+            : shortage.endsWithConfirmations();
+      }
       default -> false;
     };
   }
 
-  /** Returns the full links of a refusal that have room for it without their retiring bandwidth. */
-  private IntStream findRetiringLinks(Request request, List<PathVersion> heldPaths) {
+  private static Demand getDemand(Request request, @Nullable ReservationRecord record) {
+    return record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
+  }
+
+  private @Nullable SwitchShortage findShortage(
+      Request request, @Nullable ReservationRecord record) {
+    return SwitchShortage.findForRequest(
+        state.getBookings(), getDemand(request, record), request.getBandwidthMbps(), record);
+  }
+
+  private static PathRequirement createRequirement(
+      Request request, @Nullable ReservationRecord record) {
+    return PathRequirement.ofRequest(
+        getDemand(request, record),
+        request.getBandwidthMbps(),
+        record == null ? List.of() : record.paths());
+  }
+
+  /** Returns the full links of a refusal that have room for it without the retiring bookings. */
+  private IntStream findRetiringLinks(Request request, @Nullable ReservationRecord record) {
     Refusal refusal = request.getRefusal();
+    PathRequirement path = createRequirement(request, record);
     return IntStream.range(0, refusal.getFullLinksCount())
         .map(refusal::getFullLinks)
-        .filter(link ->
-            state
-                .getBookings()
-                .fitsAfterConfirmations(link, request.getBandwidthMbps(), heldPaths));
+        .filter(link -> state.getBookings().fitsAfterConfirmations(link, path));
   }
 
   private void retryRequests() {
@@ -184,6 +211,9 @@ final class RefusalDeferrals {
     /** A released record holds a slot, and a binding label of its source switch. */
     private final Int2LongOpenHashMap scansBySource = new Int2LongOpenHashMap();
 
+    /** Any of the records can hold table entries and access ports at its source and destination. */
+    private final Int2LongOpenHashMap scansByEndpoint = new Int2LongOpenHashMap();
+
     private long slotScan = NO_RELEASE;
 
     void addRecord(EncodedRecord record, long firstScan) {
@@ -191,6 +221,8 @@ final class RefusalDeferrals {
         slotScan = Math.min(slotScan, firstScan);
         scansBySource.mergeLong(record.getSource(), firstScan, Math::min);
       }
+      scansByEndpoint.mergeLong(record.getSource(), firstScan, Math::min);
+      scansByEndpoint.mergeLong(record.getDestination(), firstScan, Math::min);
       scansByRecord.put(record.getCreatedRevision(), firstScan);
     }
 
@@ -204,19 +236,38 @@ final class RefusalDeferrals {
       return scans.getCount() == 0 ? NO_RELEASE : scans.getMin();
     }
 
+    private long getLinkScan(int link) {
+      return scansByLink.computeIfAbsent(link, this::computeLinkScan);
+    }
+
+    private long computeSwitchScan(int switchIndex) {
+      return IntStream.of(state.getInventory().getAllOutgoingLinks(switchIndex))
+          .mapToLong(link -> getLinkScan(link ^ 1))
+          .reduce(scansByEndpoint.getOrDefault(switchIndex, NO_RELEASE), Math::min);
+    }
+
     /**
      * Returns the first scan that found a release on which {@code refusal} may depend, or {@code
      * NO_RELEASE}.
      */
-    long findFirstScan(Request request, List<PathVersion> heldPaths, Outcome refusal) {
+    long findFirstScan(Request request, @Nullable ReservationRecord record, Outcome refusal) {
       if (refusal == Outcome.STATE_FULL) {
         return slotScan;
       }
       if (refusal == Outcome.LABELS_EXHAUSTED) {
         return scansBySource.getOrDefault(request.getDemand().getSource(), NO_RELEASE);
       }
-      return findRetiringLinks(request, heldPaths)
-          .mapToLong(link -> scansByLink.computeIfAbsent(link, this::computeLinkScan))
+      SwitchShortage shortage = findShortage(request, record);
+      if (shortage != null) {
+        return computeSwitchScan(shortage.switchIndex());
+      }
+      LinkBookings bookings = state.getBookings();
+      PathRequirement path = createRequirement(request, record);
+      return findRetiringLinks(request, record)
+          .mapToLong(link ->
+              bookings.hasFreeTransitRule(link, path)
+                  ? getLinkScan(link)
+                  : computeSwitchScan(bookings.getInventory().getTarget(link)))
           .min()
           .orElse(NO_RELEASE);
     }

@@ -13,8 +13,10 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
@@ -107,11 +109,7 @@ final class RequestRules {
       }
       outcome =
           refusalDeferrals.checkOutcome(
-              pending,
-              request,
-              record == null ? List.of() : record.paths(),
-              outcome,
-              () -> restartRequest(pending, request));
+              pending, request, record, outcome, () -> restartRequest(pending, request));
       if (outcome == null) {
         return;
       }
@@ -137,7 +135,7 @@ final class RequestRules {
     Outcome outcome =
         writeChange(pending, request, state.findRecord(request.getId()), /* isSuperseded= */ false);
     return refusalDeferrals.checkOutcome(
-        pending, request, List.of(), outcome, () -> restartRequest(pending, request));
+        pending, request, /* record= */ null, outcome, () -> restartRequest(pending, request));
   }
 
   /** Decides a request that was deferred. Its earlier searches no longer count. */
@@ -233,7 +231,9 @@ final class RequestRules {
       return Outcome.CONFLICT;
     }
     if (request.hasRefusal()) {
-      return pathRules.checkRefusal(request.getRefusal(), request.getBandwidthMbps(), List.of());
+      return pathRules.checkRefusal(
+          request.getRefusal(),
+          PathRequirement.ofRequest(demand, request.getBandwidthMbps(), List.of()));
     }
     return isSuperseded
         ? Outcome.SUPERSEDED
@@ -250,6 +250,10 @@ final class RequestRules {
       if (outcome == Outcome.APPLIED || !record.canResizeWithoutPath(bandwidthMbps)) {
         return outcome;
       }
+    } else if (SwitchShortage.findForRequest(
+            state.getBookings(), record.demand(), bandwidthMbps, record)
+        != null) {
+      return Outcome.NO_CAPACITY;
     }
     // Of two writes with one expected_revision, only the first may succeed.
     if (bandwidthMbps != record.bandwidthMbps() || request.getExpectedRevision() != 0) {
@@ -267,7 +271,9 @@ final class RequestRules {
     }
     long bandwidthMbps = request.getBandwidthMbps();
     return request.hasRefusal()
-        ? pathRules.checkRefusal(request.getRefusal(), bandwidthMbps, record.paths())
+        ? pathRules.checkRefusal(
+            request.getRefusal(),
+            PathRequirement.ofRequest(record.demand(), bandwidthMbps, record.paths()))
         : pathRules.moveRecord(
             pending.getMemoryBudget(),
             record,

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.inventory;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -8,7 +9,10 @@ import org.netquorum.api.ErrorDetails;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
+import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
@@ -29,7 +33,26 @@ final class InventoryErrors {
                   .formatted(
                       TopologyMerger.describeLink(inventory, link),
                       state.getBookings().getBookedMbps(link),
-                      formatIds(state.findRecords(_ -> false, other -> other == link))));
+                      formatIds(state.findRecordsOnLinks(link))));
+      case InventoryRefusal.TableOverbooked(
+              String switchId,
+              TableKind kind,
+              int limit,
+              int count) ->
+          new ApiException(
+              Reason.NO_CAPACITY,
+              "%s %d of switch \"%s\" is less than the %d entries that it would book, static and retiring ones included"
+                  .formatted(kind.getAttributeName(), limit, switchId, count));
+      case InventoryRefusal.AccessPortOverbooked(PortDirection direction, long capacityMbps) ->
+          new ApiException(
+              Reason.NO_CAPACITY,
+              "capacity_mbps %d of port %s of switch \"%s\" is less than the %d Mbit/s booked by the reservations %s"
+                  .formatted(
+                      capacityMbps,
+                      Integer.toUnsignedString(direction.port()),
+                      inventory.getSwitch(direction.switchIndex()).id(),
+                      state.getBookings().getAccessPorts().getBookedMbps(direction),
+                      formatIds(findRecordsOnPort(state, direction))));
       case InventoryRefusal.ReleaseUnconfirmed(int link, long capacityMbps) ->
           new ApiException(
               Reason.OVERLOADED,
@@ -48,7 +71,7 @@ final class InventoryErrors {
               "a new link uses a port of the removed link %s; retry when these reservations have left it: %s"
                   .formatted(
                       TopologyMerger.describeLink(inventory, link),
-                      formatIds(state.findRecords(_ -> false, other -> other / 2 == link / 2))));
+                      formatIds(state.findRecordsOnLinks(link, link ^ 1))));
       case InventoryRefusal.SwitchInUse(List<ReservationRecord> records) ->
           Arguments.createError(
               "release_reservations is false, but these reservations start or end at the switch: "
@@ -73,6 +96,24 @@ final class InventoryErrors {
                         : "no other path meets their max_delay_us",
                     formatIds(records)))
         .withDetails(details.build());
+  }
+
+  private static List<ReservationRecord> findRecordsOnPort(
+      ReservationStateMachine state, PortDirection direction) {
+    BitSet slots = new BitSet();
+    if (direction.isInbound()) {
+      state.getIndex().forEachFromSwitch(direction.switchIndex(), slots::set);
+    } else {
+      state.getIndex().forEachToSwitch(direction.switchIndex(), slots::set);
+    }
+    return slots.stream()
+        .mapToObj(slot -> Objects.requireNonNull(state.getRecord(slot)))
+        .filter(record -> {
+          TrafficMatch match = record.demand().match();
+          return match != null
+              && direction.port() == (direction.isInbound() ? match.inPort() : match.egressPort());
+        })
+        .toList();
   }
 
   private static String formatIds(List<ReservationRecord> records) {

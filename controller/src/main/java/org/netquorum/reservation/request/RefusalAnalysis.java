@@ -14,8 +14,11 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.SwitchState;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
 
@@ -33,14 +36,46 @@ final class RefusalAnalysis {
   private final Demand demand;
   private final @Nullable String blockingSwitchId;
 
-  /** {@code blockingSwitchId} is that of the {@link PathPlanner.Plan}. */
-  RefusalAnalysis(PathPlanner planner, WriteSearch search, @Nullable String blockingSwitchId) {
+  /** What the source or destination lacked at the refusal. */
+  private final @Nullable String endpointShortage;
+
+  private final @Nullable String transitShortage;
+
+  /** {@code plan} is that of the refused attempt. */
+  RefusalAnalysis(PathPlanner planner, WriteSearch search, PathPlanner.@Nullable Plan plan) {
     this.planner = planner;
     this.search = search;
-    this.blockingSwitchId = blockingSwitchId;
+    blockingSwitchId = plan == null ? null : plan.blockingSwitchId();
     bookings = search.bookings();
     inventory = bookings.getInventory();
     demand = search.demand();
+    SwitchShortage shortage = findEndpointShortage(search.bandwidthMbps());
+    endpointShortage = shortage == null ? null : shortage.describe(bookings);
+    transitShortage = findTransitShortage(plan);
+  }
+
+  private @Nullable SwitchShortage findEndpointShortage(long bandwidthMbps) {
+    return SwitchShortage.findForRequest(bookings, demand, bandwidthMbps, search.record());
+  }
+
+  /** Describes a full switch among the links that stopped the search, or on the path it found. */
+  private @Nullable String findTransitShortage(PathPlanner.@Nullable Plan plan) {
+    int[] links =
+        switch (plan == null ? null : plan.result()) {
+          case PathResult.NoCapacity(int[] fullLinks) -> fullLinks;
+          case PathResult.Found(int[] pathLinks) -> pathLinks;
+          case null, default -> new int[0];
+        };
+    PathRequirement path = search.getRequirement();
+    return Arrays.stream(links)
+        .filter(link -> bookings.hasCapacity(link, path.bandwidthMbps(), path.heldPaths()))
+        .filter(link -> !bookings.hasFreeTransitRule(link, path))
+        .mapToObj(link ->
+            new SwitchShortage.Table(
+                    inventory.getTarget(link), TableKind.RULES, /* endsWithConfirmations= */ false)
+                .describe(bookings))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the error without a search, and so without figures. */
@@ -121,8 +156,9 @@ final class RefusalAnalysis {
     long fittingMbps = 0;
     for (long refusedMbps = search.bandwidthMbps() + 1; refusedMbps - fittingMbps > 1; ) {
       long testedMbps = (fittingMbps + refusedMbps) / 2;
-      if (planner.findBestPath(bookings, demand, testedMbps, search.getHeldPaths())
-          instanceof PathResult.Found(int[] links)) {
+      if (findEndpointShortage(testedMbps) == null
+          && planner.findBestPath(bookings, demand, testedMbps, search.getHeldPaths())
+              instanceof PathResult.Found(int[] links)) {
         widest = links;
         fittingMbps = testedMbps;
       } else {
@@ -136,7 +172,7 @@ final class RefusalAnalysis {
     IntSet blockingLinks = findBlockingLinks(widest);
     blockingLinks.forEach(link -> details.addBlockingLinks(encodeLink(link)));
     String message = describeMissingCapacity() + "; at most " + fittingMbps + " Mbit/s fit";
-    if (!blockingLinks.isEmpty()) {
+    if (!blockingLinks.isEmpty() && transitShortage == null && endpointShortage == null) {
       message += ", limited by " + describeLink(blockingLinks.iterator().nextInt());
     }
     return new ApiException(Reason.NO_CAPACITY, message).withDetails(details.build());
@@ -152,7 +188,7 @@ final class RefusalAnalysis {
     while (path != null) {
       int previousCount = blockingLinks.size();
       Arrays.stream(path)
-          .filter(link -> !bookings.canAddPath(link, search.bandwidthMbps(), search.getHeldPaths()))
+          .filter(link -> !bookings.canAddPath(link, search.getRequirement()))
           .limit(MAX_BLOCKING_LINK_COUNT - previousCount)
           .forEach(blockingLinks::add);
       path = blockingLinks.size() == previousCount ? null : findPathAvoiding(blockingLinks);
@@ -185,7 +221,11 @@ final class RefusalAnalysis {
   }
 
   private String describeMissingCapacity() {
-    return "bandwidth_mbps %d fits on no path %s within max_delay_us %d%s"
+    if (endpointShortage != null) {
+      return "bandwidth_mbps %d %s does not fit: %s"
+          .formatted(search.bandwidthMbps(), describeEnds(), endpointShortage);
+    }
+    return "bandwidth_mbps %d fits on no path %s within max_delay_us %d%s%s"
         .formatted(
             search.bandwidthMbps(),
             describeEnds(),
@@ -193,7 +233,8 @@ final class RefusalAnalysis {
             blockingSwitchId == null
                 ? ""
                 : ", except through switch \"%s\", which cannot install rules; see \"netquorum status\""
-                    .formatted(blockingSwitchId));
+                    .formatted(blockingSwitchId),
+            transitShortage == null ? "" : ": " + transitShortage);
   }
 
   private String describeEnds() {

@@ -462,7 +462,7 @@ final class Write implements ProposalTracker.Proposer {
         new RefusalAnalysis(
             context.planner(),
             new WriteSearch(state.getBookings(), demand, request.bandwidthMbps(), record),
-            proposedPlan == null ? null : proposedPlan.blockingSwitchId());
+            proposedPlan);
     Reason reason = outcome == Outcome.NO_PATH ? Reason.NO_PATH : Reason.NO_CAPACITY;
     dispatcher
         .getExplainer()

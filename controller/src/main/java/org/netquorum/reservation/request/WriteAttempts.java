@@ -193,9 +193,7 @@ final class WriteAttempts {
             ? state.findRecord(request.id()) == null
             : state.findSameRevision(record) != null)
         && search.isBasedOn(state.getInventory())
-        && state
-            .getBookings()
-            .areAllFull(fullLinks, request.bandwidthMbps(), search.getHeldPaths());
+        && state.getBookings().areAllFull(fullLinks, search.getRequirement());
   }
 
   private static Counter getConflictCause(Request attempt) {

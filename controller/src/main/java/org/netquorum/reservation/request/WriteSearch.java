@@ -9,6 +9,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.routing.SearchBudget;
 import org.netquorum.runtime.WorkScheduler;
 
@@ -30,6 +31,10 @@ record WriteSearch(
 
   List<PathVersion> getHeldPaths() {
     return record == null ? List.of() : record.paths();
+  }
+
+  PathRequirement getRequirement() {
+    return PathRequirement.ofRequest(demand, bandwidthMbps, getHeldPaths());
   }
 
   /** Returns null if the search visits too many switches. */

@@ -17,6 +17,7 @@ import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
 
 /**
@@ -187,7 +188,7 @@ public final class BlockReader {
         readOutcome();
       }
       case ADVANCE_TIME -> elapsedMillis = readLong();
-      case LOST_LABELS -> readBytes();
+      case LOST_LABELS, LEARN_LIMIT -> readBytes();
       case INVENTORY_CHUNK -> {
         originId = readInt();
         accepted = readInt() != 0;
@@ -348,6 +349,10 @@ public final class BlockReader {
 
   public InventoryChunk decodeChunk() {
     return decodeMessage(InventoryChunk.parser());
+  }
+
+  LearnedLimit decodeLearnedLimit() {
+    return decodeMessage(LearnedLimit.parser());
   }
 
   LostLabels decodeLostLabels() {

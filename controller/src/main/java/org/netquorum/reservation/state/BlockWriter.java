@@ -10,6 +10,7 @@ import org.netquorum.model.LegRole;
 import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
 
 /**
@@ -248,6 +249,12 @@ public final class BlockWriter {
   public void addLostLabels(LostLabels labels) {
     writeTag(Operation.LOST_LABELS);
     writeBytes(labels.toByteArray());
+  }
+
+  /** Replaces a learned limit of a switch. It may be below the bookings. */
+  public void addLearnedLimit(LearnedLimit limit) {
+    writeTag(Operation.LEARN_LIMIT);
+    writeBytes(limit.toByteArray());
   }
 
   /** Ends a decision whose cause and actor are unknown. */

@@ -14,6 +14,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.StoredSwitchAttributes;
 
 /**
  * Changes a {@link ReplicaState} as a decision says. It chooses nothing, and allocates memory only
@@ -92,6 +93,8 @@ final class DecisionApplier {
         case TRUNCATE_PATH ->
             truncatePath(reader.getSlot(), reader.getRole(), reader.getRevision());
         case RENEW_PATH -> renewPath(reader.getSlot(), reader.getRole(), reader.getRevision());
+        case LEARN_LIMIT ->
+            store.getBookings().getTables().setLearnedLimit(reader.decodeLearnedLimit());
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
@@ -336,17 +339,25 @@ final class DecisionApplier {
     }
     Inventory inventory = InventoryChanges.applyChange(base, inventoryChange, sequence, logIndex);
     LinkBookings bookings = new LinkBookings(inventory, store.getBookings());
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
+    int[] listedLinks = InventoryChanges.listDirectedLinks(inventoryChange);
+    for (int link : listedLinks) {
       bookings.requireNotOverbooked(link);
     }
+    for (StoredSwitchAttributes attributes : inventoryChange.getSwitchAttributesList()) {
+      bookings.getTables().requireWithinDeclaredLimits(attributes.getSwitchIndex());
+      bookings.getAccessPorts().requireWithinCapacities(inventory, attributes.getSwitchIndex());
+    }
     store.setBookings(bookings);
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
+    for (int link : listedLinks) {
       if (InventoryChanges.isLinkAdded(base, inventory, link)) {
         continueLabels(inventory, link);
       }
     }
-    observer.onInventoryChanged(inventory);
+    if (!inventory.sharesGraph(base)) {
+      observer.onInventoryChanged(inventory);
+    }
     if (inventoryChange.getRemovedSwitchesCount() > 0) {
+      inventoryChange.getRemovedSwitchesList().forEach(bookings.getTables()::clearLearnedLimits);
       store.excludeIngressLabels(inventoryChange.getRemovedSwitchesList());
       state.abandonedReleases =
           state.abandonedReleases.withRecords(

@@ -77,6 +77,14 @@ public final class InventoryChanges {
         > 0;
   }
 
+  /** Returns both directions of the links that {@code change} adds or changes, ascending. */
+  static int[] listDirectedLinks(InventoryChange change) {
+    return change.getLinkIndexesList().stream()
+        .flatMapToInt(index -> IntStream.of(2 * index, 2 * index + 1))
+        .sorted()
+        .toArray();
+  }
+
   public static boolean isEmpty(InventoryChange change) {
     return !changesGraph(change)
         && change.getSwitchAttributesCount() + change.getLinkAttributesCount() == 0;

@@ -2,6 +2,8 @@ package org.netquorum.reservation.state;
 
 import java.util.List;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
+import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
 
 /** Why the last chunk of an inventory change, or an earlier one, had no effect. */
 public sealed interface InventoryRefusal {
@@ -15,6 +17,13 @@ public sealed interface InventoryRefusal {
   record Superseded(List<Integer> busySwitches) implements InventoryRefusal {}
 
   record Overbooked(int directedLink) implements InventoryRefusal {}
+
+  /** A table of the switch would book {@code bookedCount} entries, above its declared limit. */
+  record TableOverbooked(String switchId, TableKind kind, int limit, int bookedCount)
+      implements InventoryRefusal {}
+
+  record AccessPortOverbooked(PortDirection direction, long capacityMbps)
+      implements InventoryRefusal {}
 
   /** The bookings would fit {@code capacityMbps} after confirmations that writes are awaiting. */
   record ReleaseUnconfirmed(int directedLink, long capacityMbps) implements InventoryRefusal {}

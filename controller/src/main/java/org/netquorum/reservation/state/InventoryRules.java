@@ -1,68 +1,72 @@
 package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.model.TrafficMatch;
+import org.netquorum.model.TableKind;
+import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
 import org.netquorum.reservation.wire.InventoryChange;
 
-/** Checks an inventory change against the reservations (journal/inventory-removal.md). */
+/**
+ * Checks the elements that an inventory change lists against the reservations
+ * (journal/inventory-removal.md).
+ */
 final class InventoryRules {
   private final ReplicaState state;
   private final Inventory base;
   private final Inventory inventory;
+  private final LinkBookings bookings;
   private final InventoryChange change;
+
+  /** The switches that get a further link. */
+  private final BitSet linkedSwitches = new BitSet();
 
   /** {@code change} must be based on the current inventory. */
   InventoryRules(ReplicaState state, InventoryChange change) {
     this.state = state;
     this.change = change;
-    base = state.store.getBookings().getInventory();
+    base = state.getInventory();
     inventory = InventoryChanges.previewChange(base, change);
+    bookings = new LinkBookings(inventory, state.getBookings());
   }
 
   /** Returns why the change must be refused, or null. */
   @Nullable InventoryRefusal findRefusal() {
     List<ReservationRecord> unreleased =
-        findTerminatedRecords().stream()
+        state.store.findEndpointSlots(change.getRemovedSwitchesList()).stream()
+            .mapToObj(slot -> Objects.requireNonNull(state.getRecord(slot)))
             .filter(record -> record.phase() != Phase.RELEASED)
             .toList();
-    return !unreleased.isEmpty() && !change.getReleasesReservations()
-        ? new InventoryRefusal.SwitchInUse(unreleased)
-        : checkLinks(new LinkBookings(inventory, state.getBookings()));
+    if (!unreleased.isEmpty() && !change.getReleasesReservations()) {
+      return new InventoryRefusal.SwitchInUse(unreleased);
+    }
+    InventoryRefusal refusal = checkLinks();
+    if (refusal == null) {
+      refusal = checkEgressPorts();
+    }
+    return refusal == null ? checkSwitches() : refusal;
   }
 
-  /** Returns the records that start or end at a switch that the change removes. */
-  private List<ReservationRecord> findTerminatedRecords() {
-    return change.getRemovedSwitchesCount() == 0
-        ? List.of()
-        : state.store.copyRecords().filter(record -> isTerminated(record.demand())).toList();
-  }
-
-  private boolean isTerminated(Demand demand) {
-    return inventory.isSwitchRemoved(demand.source())
-        || inventory.isSwitchRemoved(demand.destination());
-  }
-
-  private @Nullable InventoryRefusal checkLinks(LinkBookings bookings) {
-    boolean addsLinks = false;
+  private @Nullable InventoryRefusal checkLinks() {
     InventoryRefusal unconfirmed = null;
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
+    for (int link : InventoryChanges.listDirectedLinks(change)) {
       if (bookings.getFreeMbps(link) < 0) {
-        if (!bookings.fitsAfterConfirmations(link, 0, List.of()) || !hasAwaitedRelease(link)) {
+        if (bookings.getReservedMbps(link) > inventory.getCapacityMbps(link)
+            || !hasAwaitedRelease(link)) {
           return new InventoryRefusal.Overbooked(link);
         }
         unconfirmed =
             new InventoryRefusal.ReleaseUnconfirmed(link, inventory.getCapacityMbps(link));
       }
       if (isAdded(link)) {
-        addsLinks = true;
+        linkedSwitches.set(inventory.getSource(link));
         for (int previous : findPredecessors(link)) {
           // The rules of both links would match on the same port.
           if (bookings.getBookedMbps(previous) + bookings.getBookedMbps(previous ^ 1) > 0) {
@@ -71,16 +75,7 @@ final class InventoryRules {
         }
       }
     }
-    if (unconfirmed != null || !addsLinks) {
-      return unconfirmed;
-    }
-    try (Stream<ReservationRecord> records = state.store.copyRecords()) {
-      return records
-          .filter(this::hasEgressOnAddedLink)
-          .findFirst()
-          .map(InventoryRefusal.EgressPortInUse::new)
-          .orElse(null);
-    }
+    return unconfirmed;
   }
 
   private boolean hasAwaitedRelease(int link) {
@@ -89,11 +84,62 @@ final class InventoryRules {
     return isFound.get();
   }
 
-  private boolean hasEgressOnAddedLink(ReservationRecord record) {
-    TrafficMatch match = record.demand().match();
-    int link =
-        match == null ? -1 : inventory.findLink(record.demand().destination(), match.egressPort());
-    return link >= 0 && isAdded(link);
+  private @Nullable InventoryRefusal checkEgressPorts() {
+    BitSet slots = new BitSet();
+    linkedSwitches.stream()
+        .forEach(switchIndex -> state.getIndex().forEachToSwitch(switchIndex, slots::set));
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
+      int link =
+          record.hasMatch()
+              ? inventory.findLink(record.getDestination(), record.getEgressPort())
+              : -1;
+      if (link >= 0 && isAdded(link)) {
+        return new InventoryRefusal.EgressPortInUse(record.decode());
+      }
+    }
+    return null;
+  }
+
+  private @Nullable InventoryRefusal checkSwitches() {
+    // A further link takes a static rule.
+    BitSet switches = (BitSet) linkedSwitches.clone();
+    change.getSwitchAttributesList().forEach(stored -> switches.set(stored.getSwitchIndex()));
+    for (int switchIndex : switches.stream().toArray()) {
+      InventoryRefusal refusal = checkTables(switchIndex);
+      if (refusal == null) {
+        refusal = checkAccessPorts(switchIndex);
+      }
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable InventoryRefusal checkTables(int switchIndex) {
+    for (TableKind kind : TableKind.values()) {
+      int limit = bookings.getTables().getDeclaredLimit(switchIndex, kind);
+      int bookedCount = bookings.getTables().getBookedCount(switchIndex, kind);
+      if (bookedCount > limit) {
+        String switchId = inventory.getSwitch(switchIndex).id();
+        return new InventoryRefusal.TableOverbooked(switchId, kind, limit, bookedCount);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable InventoryRefusal checkAccessPorts(int switchIndex) {
+    for (int port : inventory.getSwitchAttributes(switchIndex).accessCapacitiesMbps().keySet()) {
+      for (boolean isInbound : List.of(true, false)) {
+        var direction = new PortDirection(switchIndex, port, isInbound);
+        long capacityMbps = direction.getCapacityMbps(inventory);
+        if (bookings.getAccessPorts().getBookedMbps(direction) > capacityMbps) {
+          return new InventoryRefusal.AccessPortOverbooked(direction, capacityMbps);
+        }
+      }
+    }
+    return null;
   }
 
   private int[] findPredecessors(int link) {

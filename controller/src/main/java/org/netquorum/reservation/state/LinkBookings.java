@@ -7,9 +7,11 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
 
 /**
- * The bandwidth booked on each directed link of one inventory version.
+ * The bandwidth booked on each directed link of one inventory version, with the bookings of its
+ * access ports and tables.
  *
  * <p>Only the thread that owns the state writes. Path searches read without synchronization: an
  * outdated value can only produce a candidate or a refusal that admission rejects.
@@ -23,6 +25,7 @@ public final class LinkBookings {
 
   private final Inventory inventory;
   private final int[] values;
+  private final TableBookings tables;
 
   /** Shared with the bookings of the previous inventory version, since it names no link. */
   private final AccessPortBookings accessPorts;
@@ -34,6 +37,7 @@ public final class LinkBookings {
   LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
     this.inventory = inventory;
     accessPorts = previous == null ? new AccessPortBookings() : previous.accessPorts;
+    tables = new TableBookings(inventory, previous == null ? null : previous.tables);
     if (previous != null && inventory.sharesGraph(previous.inventory)) {
       values = previous.values;
       return;
@@ -53,6 +57,7 @@ public final class LinkBookings {
     inventory = original.inventory;
     values = original.values.clone();
     accessPorts = original.accessPorts.copy();
+    tables = original.tables.copy();
   }
 
   public LinkBookings copy() {
@@ -65,6 +70,15 @@ public final class LinkBookings {
 
   public AccessPortBookings getAccessPorts() {
     return accessPorts;
+  }
+
+  public TableBookings getTables() {
+    return tables;
+  }
+
+  /** See {@link TableBookings#isOverbooked}. */
+  public boolean isOverbooked(int switchIndex) {
+    return tables.isOverbooked(switchIndex);
   }
 
   public long getFreeMbps(int link) {
@@ -100,14 +114,10 @@ public final class LinkBookings {
     return true;
   }
 
-  /**
-   * Returns whether no new path of {@code bandwidthMbps} can cross any of {@code links}, even after
-   * their retiring bandwidth is freed.
-   */
-  public boolean areAllFull(int[] links, long bandwidthMbps, List<PathVersion> heldPaths) {
+  /** Returns whether the path can cross none of {@code links}, even after all confirmations. */
+  public boolean areAllFull(int[] links, PathRequirement path) {
     for (int link : links) {
-      if (canAddPath(link, bandwidthMbps, heldPaths)
-          || fitsAfterConfirmations(link, bandwidthMbps, heldPaths)) {
+      if (canAddPath(link, path) || fitsAfterConfirmations(link, path)) {
         return false;
       }
     }
@@ -115,17 +125,35 @@ public final class LinkBookings {
   }
 
   /**
-   * Returns whether the link has retiring bandwidth, and can carry {@code bandwidthMbps} without
-   * it.
+   * Returns whether the link or its target has retiring bookings, and can take the path without
+   * them.
    */
-  public boolean fitsAfterConfirmations(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
+  public boolean fitsAfterConfirmations(int link, PathRequirement path) {
     long retiringMbps = getBookedMbps(link) - getReservedMbps(link);
-    return retiringMbps > 0 && hasCapacity(link, bandwidthMbps - retiringMbps, heldPaths);
+    int freeCount = countFreeTransitRules(link, path);
+    int retiringCount =
+        freeCount > 0 ? 0 : tables.getRetiringCount(inventory.getTarget(link), TableKind.RULES);
+    return retiringMbps + retiringCount > 0
+        && freeCount + retiringCount > 0
+        && hasCapacity(link, path.bandwidthMbps() - retiringMbps, path.heldPaths());
   }
 
-  /** Returns whether the link has the capacity and a label for a new path. */
-  public boolean canAddPath(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
-    return hasFreeLabel(link) && hasCapacity(link, bandwidthMbps, heldPaths);
+  /** Returns whether the link has the capacity and a label for the path, and its target a rule. */
+  public boolean canAddPath(int link, PathRequirement path) {
+    return hasFreeLabel(link)
+        && hasCapacity(link, path.bandwidthMbps(), path.heldPaths())
+        && hasFreeTransitRule(link, path);
+  }
+
+  /** Also true for a link into the destination, whose rule is the same on every path. */
+  public boolean hasFreeTransitRule(int link, PathRequirement path) {
+    return countFreeTransitRules(link, path) > 0;
+  }
+
+  private int countFreeTransitRules(int link, PathRequirement path) {
+    return !tables.mayHaveLimits() || inventory.getTarget(link) == path.destination()
+        ? TableKind.NO_LIMIT
+        : tables.getFreeCount(inventory.getTarget(link), TableKind.RULES, path.mayUseHeadroom());
   }
 
   /** Returns the number of paths on the link that are not retired. */
@@ -148,6 +176,7 @@ public final class LinkBookings {
     if (before != null && after != null && before.hasSameBookings(after)) {
       return;
     }
+    accessPorts.replaceRecord(inventory, before, after);
     if (before != null) {
       addBookings(before, -1);
     }
@@ -177,7 +206,7 @@ public final class LinkBookings {
 
   /** Adds the record's bookings if {@code sign} is 1, and removes them if it is -1. */
   private void addBookings(EncodedRecord record, int sign) {
-    accessPorts.addRecord(record, sign);
+    tables.addRecord(record, sign);
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {

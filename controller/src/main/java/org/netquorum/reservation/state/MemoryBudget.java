@@ -51,14 +51,16 @@ public record MemoryBudget(long heapBytes) {
     return computeUsedBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
   }
 
-  /** Returns false if {@code change} adds switches or links that do not fit. */
+  /** Returns false if {@code change} adds switches, links or attributes that do not fit. */
   public boolean canChangeInventory(ReplicaState state, InventoryChange change) {
     Inventory base = state.getInventory();
     long addedBytes =
         SWITCH_BYTES * InventoryChanges.countSwitches(base, change)
             + LINK_BYTES * InventoryChanges.countLinks(base, change)
+            + base.estimateAttributeBytes()
+            + InventoryChanges.estimateAddedAttributeBytes(base, change)
             - estimateInventoryBytes(base);
-    return addedBytes == 0 || addedBytes <= computeFreeBytes(state);
+    return addedBytes <= 0 || addedBytes <= computeFreeBytes(state);
   }
 
   /** Returns the limit on all incomplete uploads. It holds any one inventory that fits. */
@@ -90,6 +92,7 @@ public record MemoryBudget(long heapBytes) {
 
   private static long estimateInventoryBytes(Inventory inventory) {
     return SWITCH_BYTES * inventory.getSwitchCount()
-        + LINK_BYTES * (inventory.getDirectedLinkCount() / 2);
+        + LINK_BYTES * (inventory.getDirectedLinkCount() / 2)
+        + inventory.estimateAttributeBytes();
   }
 }

@@ -42,6 +42,7 @@ final class RecordStore {
           switchIndex -> getBookings().getInventory().findReplacedSwitches(switchIndex));
   final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
+  final MatchIndex matches;
   final RetiringLinkIndex retiringLinks;
   final ReservationIndex index;
 
@@ -68,6 +69,7 @@ final class RecordStore {
 
   RecordStore() {
     size = new StateSize();
+    matches = new MatchIndex();
     records = new RecordPages();
     index = new ReservationIndex();
     retiringLinks = new RetiringLinkIndex(records);
@@ -82,6 +84,7 @@ final class RecordStore {
     bindingLabels.copyFrom(original.bindingLabels);
     lostLabels.copyFrom(original.lostLabels);
     size = original.size.copy();
+    matches = original.matches.copy();
     records = original.records.copy();
     index = original.index.copy();
     retiringLinks = new RetiringLinkIndex(records);
@@ -102,9 +105,13 @@ final class RecordStore {
   void setBookings(LinkBookings replacement) {
     linkLabels.setScopeCount(replacement.getInventory().getDirectedLinkCount());
     bindingLabels.setScopeCount(replacement.getInventory().getSwitchCount());
+    boolean changesGraph = !replacement.getInventory().sharesGraph(bookings.getInventory());
     bookings = replacement;
-    // A new switch inherits the lost labels of its id.
-    IntStream.range(0, replacement.getInventory().getSwitchCount()).forEach(this::endBlockedCycle);
+    if (changesGraph) {
+      // A new switch inherits the lost labels of its id.
+      IntStream.range(0, replacement.getInventory().getSwitchCount())
+          .forEach(this::endBlockedCycle);
+    }
   }
 
   /** Call it before the records of the removed {@code switches} are deleted. */
@@ -325,6 +332,7 @@ final class RecordStore {
       long selectorHash = record.hashSelector();
       requireNoSlot(findSlotWithSameSelector(selectorHash, record), "match", record);
       slotsBySelector.add(selectorHash, record.getSlot());
+      matches.addRecord(record);
     }
   }
 
@@ -339,6 +347,7 @@ final class RecordStore {
     slotsById.remove(record.hashId(), record.getSlot());
     if (record.hasMatch()) {
       slotsBySelector.remove(record.hashSelector(), record.getSlot());
+      matches.removeRecord(record);
     }
   }
 
@@ -415,11 +424,12 @@ final class RecordStore {
     return slots;
   }
 
-  /** Returns the records that start at one of {@code sources} or cross one of {@code links}. */
-  List<ReservationRecord> findRecords(IntPredicate sources, IntPredicate links) {
-    return usedSlots.stream()
-        .filter(slot -> usesAny(slot, sources, links))
-        .mapToObj(slot -> Objects.requireNonNull(getRecord(slot)))
-        .toList();
+  /** Returns the records with a path across one of the directed {@code links}, in slot order. */
+  List<ReservationRecord> findRecordsOnLinks(int... links) {
+    BitSet slots = new BitSet();
+    for (int link : links) {
+      index.forEachOnLink(link, slots::set);
+    }
+    return slots.stream().mapToObj(slot -> viewCandidate(slot).decode()).toList();
   }
 }

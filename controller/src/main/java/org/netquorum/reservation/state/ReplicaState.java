@@ -411,6 +411,7 @@ public final class ReplicaState {
     SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
             .addAllUploads(uploads.capture())
+            .addAllLearnedLimits(getBookings().getTables().listLearnedLimits())
             .setInventoryFences(inventoryFences.capture())
             .setLastSequence(getLastSequence())
             .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
@@ -469,6 +470,7 @@ public final class ReplicaState {
     store.linkLabels.setInitialCursor(header.getInitialLinkLabelCursor());
     store.bindingLabels.setInitialCursor(header.getInitialBindingLabelCursor());
     store.lostLabels.readHeader(header);
+    header.getLearnedLimitsList().forEach(getBookings().getTables()::setLearnedLimit);
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
     timeMillis = header.getTimeMillis();

@@ -16,6 +16,7 @@ import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 
@@ -52,6 +53,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public long getWatchPositionOffset() {
     return state.getWatchPositionOffset();
+  }
+
+  @Override
+  public int getLearnedLimit(int switchIndex, TableKind kind) {
+    return getBookings().getTables().getLearnedLimit(switchIndex, kind);
   }
 
   @Override
@@ -179,9 +185,9 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.usesAny(slot, sources, links);
   }
 
-  /** Returns the records that start at one of {@code sources} or cross one of {@code links}. */
-  public List<ReservationRecord> findRecords(IntPredicate sources, IntPredicate links) {
-    return state.store.findRecords(sources, links);
+  /** Returns the records with a path across one of the directed {@code links}, in slot order. */
+  public List<ReservationRecord> findRecordsOnLinks(int... links) {
+    return state.store.findRecordsOnLinks(links);
   }
 
   @Override

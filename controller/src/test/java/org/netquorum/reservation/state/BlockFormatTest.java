@@ -17,6 +17,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.SegmentStack;
+import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LostLabels;
@@ -55,6 +56,7 @@ class BlockFormatTest {
       12 08 02
       13 0700000000000000 0100000000000000 05
       14 8827
+      15 06 080310011809
       00
       """;
 
@@ -115,6 +117,7 @@ class BlockFormatTest {
     writer.addSetDownReason(8, DownReason.NO_CAPACITY);
     writer.addMemoryEntry(7, 1, Outcome.NO_CAPACITY);
     writer.addAdvanceTime(5000);
+    writer.addLearnedLimit(TableBookings.encodeLimit(3, TableKind.METERS, 9));
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 6, 2, 0));
     assertEquals(

@@ -1,0 +1,159 @@
+package org.netquorum.reservation.state;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
+
+/** A resource of one switch that cannot take a further booking. */
+public sealed interface SwitchShortage {
+  int switchIndex();
+
+  /** Returns whether the booking would fit without the retiring ones. */
+  boolean endsWithConfirmations();
+
+  /** Returns a sentence that names the switch, the limit and the bookings. */
+  String describe(LinkBookings bookings);
+
+  record Table(int switchIndex, TableKind kind, boolean endsWithConfirmations)
+      implements SwitchShortage {
+    @Override
+    public String describe(LinkBookings bookings) {
+      TableBookings tables = bookings.getTables();
+      int limit = tables.getLimit(switchIndex, kind);
+      return "switch \"%s\" has %s%s %d, of which %d are booked and the last %d are kept for moves"
+          .formatted(
+              bookings.getInventory().getSwitch(switchIndex).id(),
+              limit < tables.getDeclaredLimit(switchIndex, kind) ? "a learned " : "",
+              kind.getAttributeName(),
+              limit,
+              tables.getBookedCount(switchIndex, kind),
+              tables.getHeadroom(switchIndex, kind));
+    }
+  }
+
+  record AccessPort(PortDirection direction, boolean endsWithConfirmations)
+      implements SwitchShortage {
+    @Override
+    public int switchIndex() {
+      return direction.switchIndex();
+    }
+
+    @Override
+    public String describe(LinkBookings bookings) {
+      return "%s %s of switch \"%s\" has capacity_mbps %d, of which %d are booked"
+          .formatted(
+              direction.isInbound() ? "in_port" : "egress_port",
+              Integer.toUnsignedString(direction.port()),
+              bookings.getInventory().getSwitch(switchIndex()).id(),
+              direction.getCapacityMbps(bookings.getInventory()),
+              bookings.getAccessPorts().getBookedMbps(direction));
+    }
+  }
+
+  /** As {@link #findAtEndpoints} for a reserve, or for a resize, which moves only if it must. */
+  static @Nullable SwitchShortage findForRequest(
+      LinkBookings bookings,
+      Demand demand,
+      long bandwidthMbps,
+      @Nullable ReservationRecord record) {
+    boolean addsPath = record == null || !bookings.fitsCurrentPath(record, bandwidthMbps);
+    return findAtEndpoints(bookings, demand, bandwidthMbps, record, addsPath);
+  }
+
+  /** As {@link #findAtEndpoints} for a move of {@code record}. */
+  static @Nullable SwitchShortage findForMove(
+      LinkBookings bookings, ReservationRecord record, long bandwidthMbps) {
+    return findAtEndpoints(bookings, record.demand(), bandwidthMbps, record, /* addsPath= */ true);
+  }
+
+  /**
+   * Returns what the source or destination lacks for a write, or null. A shortage that no
+   * confirmation ends is preferred.
+   *
+   * @param record null for a new reservation
+   * @param addsPath false for a resize on the current path
+   */
+  private static @Nullable SwitchShortage findAtEndpoints(
+      LinkBookings bookings,
+      Demand demand,
+      long bandwidthMbps,
+      @Nullable ReservationRecord record,
+      boolean addsPath) {
+    int switchCount = bookings.getInventory().getSwitchCount();
+    if (!bookings.getTables().mayHaveLimits()
+        || Integer.compareUnsigned(demand.source(), switchCount) >= 0
+        || Integer.compareUnsigned(demand.destination(), switchCount) >= 0) {
+      return null;
+    }
+    List<SwitchShortage> shortages = new ArrayList<>(0);
+    TrafficMatch match = demand.match();
+    if (match != null) {
+      var inbound = new PortDirection(demand.source(), match.inPort(), /* isInbound= */ true);
+      var outbound =
+          new PortDirection(demand.destination(), match.egressPort(), /* isInbound= */ false);
+      checkPort(bookings, inbound, bandwidthMbps, record, shortages);
+      checkPort(bookings, outbound, bandwidthMbps, record, shortages);
+    }
+    if (record == null) {
+      checkTable(bookings, demand.source(), TableKind.RULES, /* isMove= */ false, shortages);
+      checkTable(bookings, demand.source(), TableKind.METERS, /* isMove= */ false, shortages);
+      checkTable(bookings, demand.destination(), TableKind.RULES, /* isMove= */ false, shortages);
+    } else if (addsPath) {
+      Inventory inventory = bookings.getInventory();
+      if (record.paths().size() == 1) {
+        checkTable(bookings, demand.source(), TableKind.METERS, /* isMove= */ true, shortages);
+      }
+      if (record.paths().stream()
+          .mapToInt(path -> inventory.getTarget(path.links()[path.links().length - 1]))
+          .anyMatch(lastSwitch -> lastSwitch == demand.destination())) {
+        checkTable(bookings, demand.destination(), TableKind.RULES, /* isMove= */ true, shortages);
+      }
+    }
+    return shortages.stream()
+        .min(Comparator.comparing(SwitchShortage::endsWithConfirmations))
+        .orElse(null);
+  }
+
+  private static void checkTable(
+      LinkBookings bookings,
+      int switchIndex,
+      TableKind kind,
+      boolean isMove,
+      List<SwitchShortage> shortages) {
+    int freeCount = bookings.getTables().getFreeCount(switchIndex, kind, isMove);
+    if (freeCount <= 0) {
+      int retiringCount = bookings.getTables().getRetiringCount(switchIndex, kind);
+      shortages.add(new Table(switchIndex, kind, freeCount + retiringCount > 0));
+    }
+  }
+
+  private static void checkPort(
+      LinkBookings bookings,
+      PortDirection direction,
+      long bandwidthMbps,
+      @Nullable ReservationRecord record,
+      List<SwitchShortage> shortages) {
+    long capacityMbps = direction.getCapacityMbps(bookings.getInventory());
+    if (capacityMbps == AccessPortBookings.NO_CAPACITY_LIMIT) {
+      return;
+    }
+    AccessPortBookings ports = bookings.getAccessPorts();
+    long heldMbps =
+        record == null
+            ? 0
+            : AccessPortBookings.getHeldMbps(record, direction, bookings.getInventory());
+    long availableMbps = capacityMbps - ports.getBookedMbps(direction) + heldMbps;
+    if (bandwidthMbps > Math.max(heldMbps, availableMbps)) {
+      long otherMbps =
+          ports.getReservedMbps(direction) - (record == null ? 0 : record.bandwidthMbps());
+      shortages.add(new AccessPort(direction, otherMbps + bandwidthMbps <= capacityMbps));
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Link;
+import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
+import org.netquorum.reservation.state.TableBookings;
+
+/** Rules and meters are booked like bandwidth. */
+class TableLimitTest {
+  private final ScriptedCluster cluster =
+      new ScriptedCluster("a b 1000 10", "b d 1000 10", "a c 1000 20", "c d 1000 20");
+
+  @AfterEach
+  void checkBookings() {
+    cluster.replicas.forEach(replica -> new ExactBookings().check(replica.state));
+  }
+
+  @Test
+  void searchAvoidsAFullTransitSwitchAndTheRefusalNamesIt() {
+    limitRules("b", 2);
+    limitRules("c", 1);
+    assertEquals(List.of("b", "b", "c"), List.of(reserve("r0"), reserve("r1"), reserve("r2")));
+    String message = assertNoCapacity(cluster.reserve(1, "r3", "a", "d", 1));
+    assertTrue(message.matches(".*switch \"[bc]\" has max_rules \\d+.*"), message);
+    cluster.await(cluster.release("r2"));
+    assertEquals("c", reserve("r3"));
+  }
+
+  @Test
+  void fullSourceOrDestinationRefusesAndIsNamed() {
+    limitRules("d", 1);
+    reserve("r0");
+    assertTrue(
+        assertNoCapacity(cluster.reserve(1, "r1", "a", "d", 1)).contains("\"d\" has max_rules"));
+    assertTrue(
+        assertNoCapacity(cluster.reserve(1, "r1", "d", "a", 1)).contains("\"d\" has max_rules"));
+    cluster.await(loadNode(Node.newBuilder().setId("a").setMaxMeters(2)));
+    assertTrue(
+        assertNoCapacity(cluster.reserve(1, "r1", "a", "b", 1)).contains("\"a\" has max_meters 2"));
+    cluster.await(cluster.reserve(1, "r1", "b", "a", 1));
+  }
+
+  @Test
+  void concurrentReservesTakeExactlyTheFreeEntries() {
+    limitRules("b", 3);
+    limitRules("c", 2);
+    cluster.leaderRepairs = true;
+    var replies =
+        IntStream.range(0, 12)
+            .mapToObj(index -> cluster.reserve(1 + index % 3, "r" + index, "a", "d", 1))
+            .toList();
+    cluster.advanceMillis(3000);
+    replies.stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .forEach(this::assertNoCapacity);
+    assertEquals(5, cluster.getState().copyRecords().count());
+  }
+
+  @Test
+  void restorationUsesTheHeadroomOfATransitSwitch() {
+    limitRules("c", 0);
+    assertEquals("b", reserve("r0"));
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(500);
+    assertEquals("c", getTransitSwitch("r0"));
+    assertNoCapacity(cluster.reserve(1, "r1", "a", "d", 1));
+  }
+
+  @Test
+  void restorationsCompleteWithoutAnyFreeEntryAtTheirEnds() {
+    IntStream.range(0, 40).forEach(index -> reserve("r" + index));
+    cluster.await(
+        loadNode(Node.newBuilder().setId("d").setMaxRules(getBookedCount("d", TableKind.RULES))));
+    cluster.await(loadNode(Node.newBuilder().setId("a").setMaxMeters(40)));
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    IntStream.range(0, 40).forEach(index -> assertEquals("c", getTransitSwitch("r" + index)));
+  }
+
+  @Test
+  void downReservationKeepsTheEntriesOfItsEnds() {
+    limitRules("d", 1);
+    reserve("r0");
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    assertEquals(ReservationRecord.Phase.DOWN, cluster.getState().findRecord("r0").phase());
+    assertNoCapacity(cluster.reserve(1, "r1", "b", "d", 1));
+    cluster.setLinkState(0, LinkState.UP);
+    cluster.advanceMillis(2000);
+    assertEquals("b", getTransitSwitch("r0"));
+  }
+
+  @Test
+  void reserveWaitsForTheEntryOfAnUnconfirmedRelease() {
+    for (String fullSwitch : List.of("a", "b", "d")) {
+      cluster.setLinkState(2, LinkState.DOWN);
+      limitRules(fullSwitch, 1);
+      reserve("old");
+      cluster.confirmsIngress = false;
+      var release = cluster.release("old");
+      cluster.advanceMillis(50);
+      var waiting = cluster.reserve(1, "new", "a", "d", 1);
+      cluster.advanceMillis(300);
+      assertFalse(waiting.isDone(), fullSwitch);
+      cluster.confirmsIngress = true;
+      cluster.await(release);
+      cluster.await(waiting);
+      cluster.await(cluster.release("new"));
+      cluster.await(loadNode(Node.newBuilder().setId(fullSwitch).addClear("max_rules")));
+    }
+  }
+
+  @Test
+  void limitBelowTheBookingsIsRefused() {
+    reserve("r0");
+    int bookedCount = getBookedCount("b", TableKind.RULES);
+    String message =
+        assertNoCapacity(loadNode(Node.newBuilder().setId("b").setMaxRules(bookedCount - 1)));
+    assertTrue(
+        message.contains("max_rules %d of switch \"b\"".formatted(bookedCount - 1)), message);
+    assertNoCapacity(loadNode(Node.newBuilder().setId("a").setMaxMeters(0)));
+    cluster.await(loadNode(Node.newBuilder().setId("b").setMaxRules(bookedCount)));
+    // A further link needs a static rule.
+    Link.Builder link =
+        Link.newBuilder().setSource("b").setTarget("c").setSourcePort(9).setTargetPort(9);
+    assertNoCapacity(
+        cluster.loadTopology(
+            Topology.newBuilder().addLinks(link.setCapacityMbps(1).setDelayUs(1)).build()));
+  }
+
+  @Test
+  void learnedLimitSurvivesASnapshotAndRisesAgain() throws IOException {
+    assertEquals("b", reserve("r0"));
+    int switchIndex = getInventory().findSwitch("b");
+    learnLimit(switchIndex, getBookedCount("b", TableKind.RULES) - 1);
+    cluster.reloadSnapshots();
+    assertTrue(cluster.getState().getBookings().isOverbooked(switchIndex));
+    assertEquals("c", reserve("r1"));
+    assertTrue(
+        assertNoCapacity(cluster.reserve(1, "r2", "a", "b", 1)).contains("a learned max_rules"));
+    learnLimit(switchIndex, TableKind.NO_LIMIT);
+    assertEquals("b", reserve("r2"));
+  }
+
+  private void learnLimit(int switchIndex, int limit) {
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getTableLimitListener()
+        .onTableLimitLearned(switchIndex, TableKind.RULES, limit);
+    cluster.advanceMillis(50);
+    assertEquals(limit, cluster.getState().getLearnedLimit(switchIndex, TableKind.RULES));
+  }
+
+  /** Declares the lowest limit that leaves {@code freeCount} rules for new reservations. */
+  private void limitRules(String id, int freeCount) {
+    int requiredCount = getBookedCount(id, TableKind.RULES) + freeCount;
+    cluster.await(
+        loadNode(
+            Node.newBuilder()
+                .setId(id)
+                .setMaxRules(requiredCount + Math.ceilDiv(requiredCount, 15))));
+    TableBookings tables = cluster.getState().getBookings().getTables();
+    assertEquals(
+        freeCount, tables.getFreeCount(getInventory().findSwitch(id), TableKind.RULES, false));
+  }
+
+  private int getBookedCount(String id, TableKind kind) {
+    return cluster
+        .getState()
+        .getBookings()
+        .getTables()
+        .getBookedCount(getInventory().findSwitch(id), kind);
+  }
+
+  private CompletableFuture<?> loadNode(Node.Builder node) {
+    return cluster.loadTopology(Topology.newBuilder().addNodes(node).build());
+  }
+
+  private String assertNoCapacity(CompletableFuture<?> reply) {
+    return cluster.assertRefused(Reason.NO_CAPACITY, reply).getMessage();
+  }
+
+  /** Returns the transit switch of the new reservation. */
+  private String reserve(String id) {
+    cluster.await(cluster.reserve(1, id, "a", "d", 1));
+    return getTransitSwitch(id);
+  }
+
+  private String getTransitSwitch(String id) {
+    int link = cluster.getState().findRecord(id).getCurrentPath().links()[0];
+    return getInventory().getSwitch(getInventory().getTarget(link)).id();
+  }
+
+  private Inventory getInventory() {
+    return cluster.getState().getInventory();
+  }
+}
