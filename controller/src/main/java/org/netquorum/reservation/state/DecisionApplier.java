@@ -144,7 +144,7 @@ final class DecisionApplier {
 
   private void addPaths(BlockReader reader) {
     for (int hop = 0; hop < reader.getHopCount(); hop++) {
-      store.linkLabels.takeLabel(reader.getLink(hop), reader.getLabel(hop));
+      store.takeLinkLabel(reader.getLink(hop), reader.getLabel(hop));
     }
     reader.appendPaths(after);
     for (int index = 0; index < reader.getPathCount(); index++) {
@@ -264,7 +264,7 @@ final class DecisionApplier {
 
   private void releaseLinkLabels(int path, int firstHop) {
     for (int hop = firstHop; hop < after.getHopCount(path); hop++) {
-      store.linkLabels.releaseLabel(after.getLink(path, hop), after.getLabel(path, hop));
+      store.releaseLinkLabel(after.getLink(path, hop), after.getLabel(path, hop));
     }
   }
 

@@ -148,6 +148,42 @@ final class LabelAllocator {
     return findLabelFrom(scope, getStartOffset(scope), isExcluded);
   }
 
+  /**
+   * As {@link #findFreeLabel(int, IntPredicate)}, but a scope that has allocated no label starts
+   * its cycle {@code spread} labels later. A restore advances that start as it does every cursor.
+   */
+  int findSpreadLabel(int scope, int spread, IntPredicate isExcluded) {
+    return findLabelFrom(scope, getSpreadOffset(scope, spread), isExcluded);
+  }
+
+  /**
+   * As {@link #findSpreadLabel}, but {@code isExcluded} must include the labels in use. The result
+   * may then be behind the cursor, and taking it ends the first cycle.
+   */
+  int findUnusedLabel(int scope, int spread, IntPredicate isExcluded) {
+    int offset = getSpreadOffset(scope, spread);
+    for (int count = 0; count < labelCount; count++) {
+      int label = firstLabel + (offset + count) % labelCount;
+      if (!isExcluded.test(label)) {
+        return label;
+      }
+    }
+    return NO_LABEL;
+  }
+
+  private int getSpreadOffset(int scope, int spread) {
+    return cursors[scope] == initialCursor && initialCursor + spread < labelCount
+        ? initialCursor + spread
+        : getStartOffset(scope);
+  }
+
+  /** Ends the first cycle if {@code label} is behind its cursor. */
+  void wrapBefore(int scope, int label) {
+    if (label - firstLabel < cursors[scope]) {
+      endFirstCycle(scope);
+    }
+  }
+
   /** Returns the label that release 0.1.0 chose, which must never change. */
   int findLegacyLabel(int scope) {
     return findLabelFrom(scope, cursors[scope] % labelCount, _ -> false);

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -40,6 +41,7 @@ final class RecordStore {
           BINDING_LABEL_COUNT,
           this::findBindingLabels,
           switchIndex -> getBookings().getInventory().findReplacedSwitches(switchIndex));
+  private LabelUsage linkLabelUsage = new LabelUsage(FIRST_BINDING_LABEL);
   final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
   final MatchIndex matches;
@@ -81,6 +83,7 @@ final class RecordStore {
 
   RecordStore(RecordStore original) {
     linkLabels.copyFrom(original.linkLabels);
+    linkLabelUsage.copyFrom(original.linkLabelUsage);
     bindingLabels.copyFrom(original.bindingLabels);
     lostLabels.copyFrom(original.lostLabels);
     size = original.size.copy();
@@ -129,17 +132,46 @@ final class RecordStore {
                 sourceRecords.stream().allMatch(record -> record.confirmedRevision() == 0)));
   }
 
-  /** Returns the next label of {@code link}, or {@link LabelAllocator#NO_LABEL}. */
-  int findFreeLinkLabel(int link) {
-    if (!lostLabels.isEmpty()) {
-      int source = bookings.getInventory().getSource(link);
-      int label = linkLabels.findFreeLabel(link, free -> isLostLabel(source, free));
-      if (label != LabelAllocator.NO_LABEL) {
-        return label;
-      }
+  /**
+   * Returns the next label of {@code link}, or {@link LabelAllocator#NO_LABEL}. A rule matches the
+   * label and the port, so a packet that a swapped cable brings to another link's port is dropped
+   * unless that link uses its label too. The label is therefore one that no link uses, and for
+   * which {@code isChosen} is false, while half of all labels are free. Beyond that, skipping would
+   * shorten the cycles too much, and only the links' different positions in the cycle separate
+   * them.
+   */
+  int findFreeLinkLabel(int link, IntPredicate isChosen) {
+    Inventory inventory = bookings.getInventory();
+    int source = inventory.getSource(link);
+    long portHash =
+        HashCommon.murmurHash3(
+            HashCommon.mix(inventory.getSwitch(source).dpid()) + inventory.getSourcePort(link));
+    int spread = Math.floorMod(portHash, LINK_LABEL_COUNT);
+    IntPredicate isLost = free -> !lostLabels.isEmpty() && isLostLabel(source, free);
+    int label = LabelAllocator.NO_LABEL;
+    if (linkLabelUsage.getUsedLabelCount() < LINK_LABEL_COUNT / 2) {
+      label =
+          linkLabels.findUnusedLabel(
+              link,
+              spread,
+              free -> linkLabelUsage.isUsed(free) || isChosen.test(free) || isLost.test(free));
+    }
+    if (label == LabelAllocator.NO_LABEL) {
+      label = linkLabels.findSpreadLabel(link, spread, isLost);
     }
     // The rest of a first cycle can be excluded only on behalf of the switch's other links.
-    return linkLabels.findFreeLabel(link);
+    return label == LabelAllocator.NO_LABEL ? linkLabels.findFreeLabel(link) : label;
+  }
+
+  void takeLinkLabel(int link, int label) {
+    linkLabels.wrapBefore(link, label);
+    linkLabels.takeLabel(link, label);
+    linkLabelUsage.addUse(label);
+  }
+
+  void releaseLinkLabel(int link, int label) {
+    linkLabels.releaseLabel(link, label);
+    linkLabelUsage.removeUse(label);
   }
 
   void addLostLabels(LostLabels labels) {
@@ -270,6 +302,7 @@ final class RecordStore {
     linkLabels.skipLostLabels(seed);
     bindingLabels.skipLostLabels(seed);
     lostLabels.requireListings();
+    linkLabelUsage = new LabelUsage(FIRST_BINDING_LABEL);
     usedSlots.stream().forEach(slot -> loadLabels(viewCandidate(slot)));
   }
 
@@ -283,6 +316,7 @@ final class RecordStore {
         path = record.getNextPath(path)) {
       for (int hop = 0; hop < record.getHopCount(path); hop++) {
         linkLabels.loadLabel(record.getLink(path, hop), record.getLabel(path, hop));
+        linkLabelUsage.addUse(record.getLabel(path, hop));
       }
     }
   }

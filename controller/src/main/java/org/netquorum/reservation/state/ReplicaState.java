@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -259,7 +260,13 @@ public final class ReplicaState {
 
   /** Returns the next label of each of the distinct {@code links}, or null if one has none. */
   public int @Nullable [] findFreeLabels(int[] links) {
-    return findLabels(links, store::findFreeLinkLabel);
+    IntArrayList chosenLabels = new IntArrayList(links.length);
+    return findLabels(
+        links,
+        link -> {
+          chosenLabels.add(store.findFreeLinkLabel(link, chosenLabels::contains));
+          return chosenLabels.topInt();
+        });
   }
 
   /** Returns the labels that release 0.1.0 issued, which excluded none for removed switches. */

@@ -141,7 +141,7 @@ class DecisionApplierTest {
   @Test
   void labelInUseIsSkippedAfterAWrapAlsoInACopyAndASnapshot() throws IOException {
     int[] links = {0};
-    fixture.createRecord("a", 1, links);
+    fixture.createRecordWithLabel("a", 16, links);
     writer.addMove(0, 1, links, new int[] {(1 << 19) - 1}, false);
     fixture.applyDecision();
     ReplicaState loaded =
@@ -203,8 +203,11 @@ class DecisionApplierTest {
         "has the match", invalid -> invalid.addCreate(invalid.state, "b", createMatch(8), 1, 2));
     assertRejected("slot 0 is in use", invalid -> invalid.addCreate(state, "b", null, 1, 2));
     assertRejected(
-        "label 16 is not free",
-        invalid -> invalid.writer.addMove(0, 1, new int[] {0}, new int[] {16}, false));
+        "is not free in scope 0",
+        invalid -> {
+          int[] usedLabels = invalid.replica.findRecord("a").getCurrentPath().labels();
+          invalid.writer.addMove(0, 1, new int[] {0}, usedLabels, false);
+        });
     assertRejected("slot 2 is empty", invalid -> invalid.writer.addRelease(2, false));
     assertRejected("slot 1 is released", invalid -> invalid.writer.addResize(1, 1, false));
     assertRejected("no unconfirmed revision 5", invalid -> invalid.confirmRevision(0, 5));

@@ -78,6 +78,16 @@ final class DecisionFixture {
     return applyDecision();
   }
 
+  /** Applies a reserve of 1 Mbit/s whose links all get {@code label}, as in release 0.3.0. */
+  void createRecordWithLabel(String id, int label, int... links) {
+    Demand demand = new Demand(links[0] / 4, links[0] / 4 + links.length, 1000, null);
+    int[] labels = new int[links.length];
+    Arrays.fill(labels, label);
+    int bindingLabel = state.findFreeBindingLabel(demand.source());
+    writer.addCreate(state.findFreeSlot(), id, demand, bindingLabel, 1, links, labels, true);
+    applyDecision();
+  }
+
   long moveRecord(int slot, long bandwidthMbps, int... links) {
     writer.addMove(slot, bandwidthMbps, links, state.findFreeLabels(links), false);
     return applyDecision();
