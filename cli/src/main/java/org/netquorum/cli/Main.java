@@ -47,6 +47,7 @@ public final class Main {
           ReservationCommands.Get.class,
           ReservationCommands.ListAll.class,
           OwnerCommand.class,
+          MoveForeignRulesCommand.class,
           LinksCommand.class,
           TopologyCommand.class,
           LoadCommand.class,
@@ -140,7 +141,7 @@ public final class Main {
     return CommandLine.ExitCode.SOFTWARE;
   }
 
-  private static String describeFailure(Throwable failure) {
+  static String describeFailure(Throwable failure) {
     Throwable cause = failure.getCause();
     boolean wrapper =
         failure instanceof CompletionException

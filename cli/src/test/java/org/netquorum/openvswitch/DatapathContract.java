@@ -1,6 +1,8 @@
 package org.netquorum.openvswitch;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.openvswitch.DiamondNetwork.*;
 import static org.netquorum.openvswitch.Frames.*;
@@ -22,19 +24,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Match;
+import org.netquorum.api.MoveForeignRulesRequest;
+import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.init.ClusterInitializer;
 import org.netquorum.local.LocalCluster;
 import org.netquorum.local.TestMembers;
@@ -59,6 +66,8 @@ abstract class DatapathContract {
 
   /** 9.7 Mbit/s, more than twice the speed of the short path. */
   private static final int EXCESSIVE_FRAMES_PER_SECOND = 800;
+
+  private static final String NO_HOST = "";
 
   private static final int METER_BURST_BITS = 600_000;
 
@@ -233,12 +242,13 @@ abstract class DatapathContract {
     reservePath(
         "narrow", 1, VLAN_7_TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
     try (FrameStream stream = startConformingStream(createFrame(VLAN_7))) {
-      // The table accepts only the first rule, so a wrong order would misdeliver persistently.
-      limitRuleCount("s1", 1);
+      // The table accepts only the static rules and one more, so a wrong order would misdeliver
+      // persistently.
+      limitRuleCount("s1", network.listStaticRules("s1").size() + 1);
       network.killSwitchDaemon("s1");
       network.startSwitchDaemon("s1");
       waitUntilReported("s1", "refused a rule");
-      List<String> rules = network.runOfctl("s1", "--no-stats dump-flows s1");
+      List<String> rules = network.listFlows("s1");
       assertTrue(rules.size() == 1 && rules.getFirst().contains("dl_vlan=7"), rules.toString());
 
       undoChanges();
@@ -307,7 +317,7 @@ abstract class DatapathContract {
         testbed.startStream("h1", createFrame(), 2 * CONFORMING_FRAMES_PER_SECOND)) {
       waitUntilSent(stream, 50);
       assertEquals(LONG_PATH, listSwitches(resizeReservation("moved", 4)));
-      waitUntil(() -> network.runOfctl("s2", "--no-stats dump-flows s2"), List::isEmpty);
+      waitUntil(() -> network.listFlows("s2"), List::isEmpty);
       // This cache is small and is updated at once, so the ingress rule's age shows the margin.
       assertMinimumRuleAge("s1", REVALIDATION_SECONDS);
       waitUntilSent(stream, 50);
@@ -374,18 +384,129 @@ abstract class DatapathContract {
     assertDelivered("h2", createFrame());
     addForeignRule("s1", "priority=50000,in_port=%d,actions=output:%d".formatted(H1_PORT, H4_PORT));
     waitUntilReported("s1", "50000");
+    reservePath("other", 1, H4_TO_H3);
+    waitUntil(() -> listFaults("prefix"), List.of(ReservationFault.Reason.FOREIGN_RULE)::equals);
+    assertEquals(List.of(), listFaults("other"));
+    assertEquals(2, moveForeignRules(client, "s1"));
+    waitUntil(() -> listFaults("prefix"), List::isEmpty);
+    assertDelivered("h2", createFrame());
   }
 
   @Test
-  void unknownLabelReachesOnlyAForeignRuleThatNamesMpls() throws Exception {
-    addForeignRule("s1", "priority=0,in_port=%d,actions=output:%d".formatted(H1_PORT, H4_PORT));
-    addForeignRule("s1", "priority=9,mpls,mpls_label=700000,actions=output:%d".formatted(H4_PORT));
-    waitUntil(
-        () -> network.runOfctl("s1", "--no-stats dump-flows s1").toString(),
-        rules -> rules.contains("priority=8,mpls") && !rules.contains("priority=39999"));
-    assertDropped(createLabeledFrame(700_001));
-    assertDelivered("h4", createLabeledFrame(700_000));
+  void handoffTableGetsUnreservedFramesAndOnlyTheLabelsOfAnEntryRule() throws Exception {
+    int label = client.reserve(createRequest("released", 1).build()).getBindingLabel();
+    releaseReservation(client, "released");
+    reservePath("vlan", 1, VLAN_7_TO_H2);
+    addForeignRule("s1", "table=100,priority=65535,actions=output:%d".formatted(H4_PORT));
+    assertDelivered("h2", createFrame(VLAN_7));
     assertDelivered("h4", createFrame());
+    assertDropped(createLabeledFrame(label));
+    addForeignRule(
+        "s1",
+        "priority=39950,in_port=%d,mpls,mpls_label=77,actions=goto_table:100".formatted(H1_PORT));
+    assertDelivered("h4", createLabeledFrame(77));
+    assertDropped(createLabeledFrame(78));
+    assertEquals(0, moveForeignRules(client, "s1"));
+    assertEquals(List.of(), client.getStatus().getProblemsList());
+  }
+
+  @Test
+  void laterForeignRuleOfTableZeroGetsNoUnknownLabel() throws Exception {
+    addForeignRule("s1", "priority=100,mpls,actions=output:%d".formatted(H4_PORT));
+    addForeignRule("s1", "priority=0,actions=output:%d".formatted(H4_PORT));
+    assertDropped(createLabeledFrame(700_000));
+    waitUntilReported("s1", "2 rules of other writers");
+    waitUntil(
+        () -> network.listStaticRules("s1").toString(), rules -> !rules.contains("goto_table:100"));
+    assertDropped(createLabeledFrame(700_000));
+    assertDelivered("h4", createFrame());
+  }
+
+  @Test
+  void moveRefusesRulesWhoseBehaviorItCannotPreserve() throws Exception {
+    addForeignRule("s1", "priority=1,actions=output:%d".formatted(H4_PORT));
+    addForeignRule("s1", "priority=2,arp,idle_timeout=600,actions=drop");
+    addForeignRule("s1", "priority=3,ipv6,actions=resubmit:4");
+    List<String> rules = network.listFlows("s1");
+    NetquorumException refusal =
+        assertThrows(NetquorumException.class, () -> moveForeignRules(client, "s1"));
+    assertEquals(Reason.INVALID_ARGUMENT, refusal.getReason());
+    assertTrue(
+        refusal.getMessage().matches(".*priority 2.*timeout.*priority 3.*extension action.*"),
+        refusal.getMessage());
+    assertEquals(rules, network.listFlows("s1"));
+  }
+
+  @Test
+  void upgradeAndMoveOfSharedTablesLoseNoFrameAndNoForeignRule() throws Exception {
+    reservePath("reserved", 1, VLAN_7_TO_H2);
+    Map<FrameStream, String> hostsByStream = new HashMap<>();
+    runWhileControllersArePaused(() -> {
+      // Release 0.3.0 wrote today's reservation rules, and this one static rule.
+      SWITCHES.forEach(
+          id -> network.runOfctl(id, "del-flows %s %s/-1".formatted(id, STATIC_COOKIE)));
+      network.runOfctl(
+          "s1", "add-flow s1 %s,priority=8,mpls,actions=drop".formatted(STATIC_COOKIE));
+      hostsByStream.putAll(startTrafficOfAnotherWriter());
+    });
+    assertForeignRulesSurviveAndMove(hostsByStream);
+  }
+
+  /** Fills table 0 of s1 as release 0.3.0 allowed, and returns streams through each rule. */
+  Map<FrameStream, String> startTrafficOfAnotherWriter() throws Exception {
+    changeNetwork(
+        "s1",
+        "ovs-ofctl -O OpenFlow13 add-meter s1 meter=500,kbps,band=type=drop,rate=9000",
+        "ovs-ofctl -O OpenFlow13 del-meter s1 meter=500");
+    for (String rule :
+        List.of(
+            "priority=0,actions=output:%2$d",
+            "priority=1,vlan_tci=0x1000/0x1000,actions=drop",
+            "priority=5,udp,dl_vlan=8,nw_dst=198.0.100.0/255.0.255.0,actions=meter:500,goto_table:1",
+            "priority=9,in_port=%1$d,mpls,mpls_label=700000,actions=output:%2$d",
+            "table=1,actions=output:%2$d")) {
+      addForeignRule("s1", rule.formatted(H1_PORT, H4_PORT));
+    }
+    assertDelivered("h4", createLabeledFrame(700_000));
+    Map<FrameStream, String> hostsByStream =
+        Map.of(
+            startConformingStream(createFrame(VLAN_7)), "h2",
+            startConformingStream(createFrame()), "h4",
+            startConformingStream(createFrame(VLAN_8)), "h4",
+            startConformingStream(createLabeledFrame(700_000)), "h4",
+            startConformingStream(createFrame("81000009")), NO_HOST,
+            startConformingStream(createLabeledFrame(700_001)), NO_HOST);
+    hostsByStream.keySet().forEach(stream -> repairs.add(stream::stop));
+    return hostsByStream;
+  }
+
+  void assertForeignRulesSurviveAndMove(Map<FrameStream, String> hostsByStream) throws Exception {
+    List<String> rules = network.listRules("s1");
+    waitUntilReported("s1", "4 rules of other writers");
+    waitUntil(
+        () -> network.listStaticRules("s4").toString(), text -> text.contains("goto_table:100"));
+    FrameStream anyStream = hostsByStream.keySet().iterator().next();
+    waitUntilSent(anyStream, 2 * CONFORMING_FRAMES_PER_SECOND);
+    assertEquals(rules, network.listRules("s1"));
+    assertEquals(List.of(), getReservation(client, "reserved").getFaultsList());
+
+    List<Integer> movedCounts = new ArrayList<>();
+    for (URI url : apiUrls) {
+      movedCounts.add(moveForeignRules(client.withController(url), "s1"));
+    }
+    assertEquals(List.of(4, 0, 0), movedCounts);
+    assertEquals(4, network.runOfctl("s1", "--no-stats dump-flows s1 table=100").size());
+    assertEquals(1, network.runOfctl("s1", "--no-stats dump-flows s1 table=0,cookie=0/-1").size());
+    waitUntil(
+        () -> network.listStaticRules("s1").toString(), text -> !text.contains("priority=8,"));
+    waitUntilSent(anyStream, CONFORMING_FRAMES_PER_SECOND);
+    for (var entry : hostsByStream.entrySet()) {
+      if (entry.getValue().equals(NO_HOST)) {
+        assertEquals(Map.of(), entry.getKey().countFrames().receivedCounts());
+      } else {
+        stopAndAssertDelivered(entry.getValue(), entry.getKey());
+      }
+    }
   }
 
   @Test
@@ -393,25 +514,38 @@ abstract class DatapathContract {
     reservePath("wide", 1, TO_H3);
     reservePath("narrow", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
     List<String> currentRules = network.listAllRules();
-    String processIds =
-        String.join(
-            " ", controllers.stream().map(process -> String.valueOf(process.pid())).toList());
-    assertEquals(0, new ProcessBuilder("bash", "-c", "kill -STOP " + processIds).start().waitFor());
-    FrameStream stream;
-    try {
+    List<FrameStream> streams = new ArrayList<>();
+    runWhileControllersArePaused(() -> {
       SWITCHES.forEach(id -> LegacyTables.revertTables(network, id));
       assertEquals(
           List.of(), network.listAllRules().stream().filter(currentRules::contains).toList());
-      stream = startConformingStream(createFrame());
-      repairs.add(stream::stop);
-      waitUntilSent(stream, 20);
-    } finally {
-      new ProcessBuilder("bash", "-c", "kill -CONT " + processIds).start().waitFor();
-    }
+      streams.add(startConformingStream(createFrame()));
+      repairs.add(streams.getFirst()::stop);
+      waitUntilSent(streams.getFirst(), 20);
+    });
+    FrameStream stream = streams.getFirst();
     waitUntil(network::listAllRules, currentRules::equals);
     waitUntilSent(stream, 50);
     stopAndAssertDelivered("h2", stream);
     assertDelivered("h2", createFrame(VLAN_7));
+  }
+
+  private void runWhileControllersArePaused(Executable action) throws Exception {
+    String processIds =
+        String.join(
+            " ", controllers.stream().map(process -> String.valueOf(process.pid())).toList());
+    assertEquals(0, new ProcessBuilder("bash", "-c", "kill -STOP " + processIds).start().waitFor());
+    try {
+      assertDoesNotThrow(action);
+    } finally {
+      new ProcessBuilder("bash", "-c", "kill -CONT " + processIds).start().waitFor();
+    }
+  }
+
+  private static int moveForeignRules(NetquorumClient target, String switchId) {
+    return target
+        .moveForeignRules(MoveForeignRulesRequest.newBuilder().setId(switchId).build())
+        .getRuleCount();
   }
 
   static ReserveRequest.Builder createRequest(String id, long bandwidthMbps) {
@@ -538,9 +672,14 @@ abstract class DatapathContract {
   }
 
   private void addForeignRule(String switchId, String rule) {
-    network.runOfctl(switchId, "add-flow %s %s".formatted(switchId, rule));
-    repairs.add(
-        () -> network.runOfctl(switchId, "del-flows %s table=0,cookie=0/-1".formatted(switchId)));
+    network.runOfctl(switchId, "add-flow %s '%s'".formatted(switchId, rule));
+    repairs.add(() -> network.runOfctl(switchId, "del-flows %s cookie=0/-1".formatted(switchId)));
+  }
+
+  private List<ReservationFault.Reason> listFaults(String id) {
+    return getReservation(client, id).getFaultsList().stream()
+        .map(ReservationFault::getReason)
+        .toList();
   }
 
   private void undoChanges() {

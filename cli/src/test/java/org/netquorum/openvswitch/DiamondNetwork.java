@@ -25,6 +25,7 @@ final class DiamondNetwork {
   static final int H2_PORT = 10;
   static final int H3_PORT = 11;
   static final int H4_PORT = 11;
+  static final String STATIC_COOKIE = "cookie=0x4e51000000000000";
   static final String H1_ADDRESS = "198.51.100.1";
   static final String H2_ADDRESS = "198.51.100.2";
   static final String H1_MAC = "02:00:00:00:00:01";
@@ -99,10 +100,23 @@ final class DiamondNetwork {
     return testbed.runScript(switchId, "ovs-ofctl -O OpenFlow13 " + arguments).lines().toList();
   }
 
-  /** Returns the rules and meters of a switch, without counters. */
+  /** Returns the rules of a switch without counters, except its static rules. */
+  List<String> listFlows(String switchId) {
+    return runOfctl(switchId, "--no-stats --sort dump-flows " + switchId).stream()
+        .filter(line -> !line.contains(STATIC_COOKIE))
+        .toList();
+  }
+
+  /** Returns the static rules of table 0. */
+  List<String> listStaticRules(String switchId) {
+    return runOfctl(
+        switchId,
+        "--no-stats --sort dump-flows %s table=0,%s/-1".formatted(switchId, STATIC_COOKIE));
+  }
+
+  /** Returns {@link #listFlows} and the meters. */
   List<String> listRules(String switchId) {
-    List<String> lines =
-        new ArrayList<>(runOfctl(switchId, "--no-stats --sort dump-flows " + switchId));
+    List<String> lines = new ArrayList<>(listFlows(switchId));
     runOfctl(switchId, "dump-meters " + switchId).stream()
         .filter(line -> line.startsWith("meter="))
         .forEach(lines::add);

@@ -16,7 +16,7 @@ final class LegacyTables {
 
   /** No controller may be running, since it would repair the tables meanwhile. */
   static void revertTables(DiamondNetwork network, String switchId) {
-    var rules = network.runOfctl(switchId, "--no-stats dump-flows " + switchId);
+    var rules = network.listFlows(switchId);
     network.runOfctl(switchId, "del-flows " + switchId);
     for (String rule : rules) {
       String legacyRule =

@@ -7,17 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.backup.Backup;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.local.FaultInjector.Fault;
-import org.netquorum.model.MeterBurst;
 
 @Tag("cluster")
 @Timeout(300)
@@ -43,7 +40,6 @@ class FirstMeterIdTest {
     try (TestCluster cluster = new TestCluster(directory)) {
       assertEquals(Set.of(101), reserveAndListMeters(cluster, "first"));
       cluster.runCommand("backup", backupFile).assertSuccess();
-      assertEquals(List.of(MeterBurst.DEFAULT), Backup.read(backupFile).meterBursts());
       cluster.restoreControllers(backupFile, "--first-meter-id=7");
       assertEquals(Set.of(7, 101), reserveAndListMeters(cluster, "second"));
 

@@ -37,6 +37,8 @@ import org.netquorum.api.ListTokensRequest;
 import org.netquorum.api.ListTokensResponse;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.LoadView;
+import org.netquorum.api.MoveForeignRulesRequest;
+import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Quorum;
@@ -232,6 +234,16 @@ public final class NetquorumClient implements AutoCloseable {
 
   public SwitchOwner getOwner(GetOwnerRequest request) {
     return await(getOwnerAsync(request));
+  }
+
+  /** Moves the rules of other writers from table 0 of a switch to its handoff table. */
+  public CompletableFuture<MoveForeignRulesResponse> moveForeignRulesAsync(
+      MoveForeignRulesRequest request) {
+    return callForValue(OwnershipServiceGrpc.getMoveForeignRulesMethod(), request);
+  }
+
+  public MoveForeignRulesResponse moveForeignRules(MoveForeignRulesRequest request) {
+    return await(moveForeignRulesAsync(request));
   }
 
   /**

@@ -9,20 +9,17 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.netquorum.consensus.StateMachine;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 
 /**
  * The content of a backup file: a gzip stream, which has its own checksum, of the magic number, the
  * format version, {@code index}, {@code maxEpoch}, from version 2 {@code firstMeterId}, from
- * version 3 {@code lowestMeterId} and {@code meterBursts}, and the snapshot of the reservation
- * class.
+ * version 3 {@code lowestMeterId}, in version 3 a list of meter bursts, and the snapshot of the
+ * reservation class.
  *
  * @param index at least as large as every log index and sequence number in the snapshot
  * @param maxEpoch the highest ownership epoch at the time of the backup
@@ -33,7 +30,6 @@ public record Backup(
     long maxEpoch,
     int firstMeterId,
     int lowestMeterId,
-    List<MeterBurst> meterBursts,
     StateMachine.Snapshot reservations) {
   private static final int MAGIC = 0x4e514231;
 
@@ -41,9 +37,11 @@ public record Backup(
   private static final int VERSION_WITHOUT_METER_ID = 1;
 
   /** Has revisions and labels that release 0.2.0 would misread. */
-  private static final int VERSION_WITHOUT_BURSTS = 2;
+  private static final int VERSION_WITHOUT_LOWEST_METER_ID = 2;
 
-  /** Version 4 has the layout of version 3, but records that release 0.3.0 would misread. */
+  private static final int VERSION_WITH_BURSTS = 3;
+
+  /** Has records that release 0.3.0 would misread. */
   private static final int VERSION = 4;
 
   public Backup {
@@ -60,11 +58,6 @@ public record Backup(
       data.writeLong(maxEpoch);
       data.writeInt(firstMeterId);
       data.writeInt(lowestMeterId);
-      data.writeInt(meterBursts.size());
-      for (MeterBurst burst : meterBursts) {
-        data.writeInt(burst.millis());
-        data.writeInt(burst.minKilobits());
-      }
       reservations.writeTo(data);
     }
   }
@@ -88,19 +81,12 @@ public record Backup(
       long maxEpoch = data.readLong();
       int firstMeterId =
           version > VERSION_WITHOUT_METER_ID ? data.readInt() : MeterIds.MIN_FIRST_ID;
-      int lowestMeterId = version > VERSION_WITHOUT_BURSTS ? data.readInt() : firstMeterId;
-      int burstCount = version > VERSION_WITHOUT_BURSTS ? data.readInt() : 0;
-      List<MeterBurst> meterBursts = new ArrayList<>();
-      while (meterBursts.size() < burstCount) {
-        meterBursts.add(new MeterBurst(data.readInt(), data.readInt()));
+      int lowestMeterId = version > VERSION_WITHOUT_LOWEST_METER_ID ? data.readInt() : firstMeterId;
+      if (version == VERSION_WITH_BURSTS) {
+        data.skipNBytes(2L * Integer.BYTES * data.readInt());
       }
       return new Backup(
-          index,
-          maxEpoch,
-          firstMeterId,
-          lowestMeterId,
-          meterBursts,
-          ByteString.readFrom(data)::writeTo);
+          index, maxEpoch, firstMeterId, lowestMeterId, ByteString.readFrom(data)::writeTo);
     } catch (IOException | IllegalArgumentException e) {
       String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();
       throw new IOException(sourceName + " is not a complete netquorum backup: " + cause, e);

@@ -47,8 +47,7 @@ public final class InitialState {
         OwnershipStateMachine.createEmptySnapshot(
             IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros),
             firstMeterId,
-            backup.lowestMeterId(),
-            backup.meterBursts()));
+            backup.lowestMeterId()));
   }
 
   public void writeDataDirectory(ControllerConfig config) throws IOException {

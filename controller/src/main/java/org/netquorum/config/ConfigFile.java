@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 
@@ -95,6 +96,7 @@ public final class ConfigFile {
       @Nullable Integer meterBurstMs,
       @Nullable Integer meterMinBurstKbit,
       @Nullable Integer flowCacheLagMs,
+      @Nullable Integer handoffTable,
       List<MemberJson> members) {
     ConfigJson {
       requireField("cluster_id", clusterId);
@@ -132,6 +134,7 @@ public final class ConfigFile {
       }
       createMeterBurst(meterBurstMs, meterMinBurstKbit); // Validates both values.
       createFlowCacheLag(flowCacheLagMs); // Validates the value.
+      createHandoffTable(handoffTable); // Validates the value.
       if (writeBudgetMs != null && writeBudgetMs < 1) {
         throw new IllegalArgumentException(
             "write_budget_ms " + writeBudgetMs + " must be positive");
@@ -165,7 +168,8 @@ public final class ConfigFile {
         json.toleratedRollbacks(),
         Objects.requireNonNullElse(json.writeBudgetMs(), DEFAULT_WRITE_BUDGET_MILLIS),
         createMeterBurst(json.meterBurstMs(), json.meterMinBurstKbit()),
-        createFlowCacheLag(json.flowCacheLagMs()));
+        createFlowCacheLag(json.flowCacheLagMs()),
+        createHandoffTable(json.handoffTable()));
   }
 
   /** Writes {@code config}; without credentials and beyond loopback, it is marked insecure. */
@@ -186,6 +190,7 @@ public final class ConfigFile {
             config.meterBurst().millis(),
             config.meterBurst().minKilobits(),
             config.flowCacheLag().millis(),
+            config.handoffTable().number(),
             config.members().stream().map(MemberJson::from).toList()),
         file);
   }
@@ -199,6 +204,10 @@ public final class ConfigFile {
 
   private static FlowCacheLag createFlowCacheLag(@Nullable Integer millis) {
     return millis == null ? FlowCacheLag.DEFAULT : new FlowCacheLag(millis);
+  }
+
+  private static HandoffTable createHandoffTable(@Nullable Integer number) {
+    return number == null ? HandoffTable.DEFAULT : new HandoffTable(number);
   }
 
   private static Path getDirectory(Path file) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 
@@ -29,7 +30,8 @@ public record ControllerConfig(
     @Nullable Integer toleratedRollbacks,
     int writeBudgetMillis,
     MeterBurst meterBurst,
-    FlowCacheLag flowCacheLag) {
+    FlowCacheLag flowCacheLag,
+    HandoffTable handoffTable) {
   /**
    * PEM files for mutual TLS, and the file of API tokens.
    *

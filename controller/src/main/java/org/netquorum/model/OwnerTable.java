@@ -1,6 +1,5 @@
 package org.netquorum.model;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.netquorum.inventory.Inventory;
 
@@ -38,11 +37,6 @@ public interface OwnerTable {
    */
   default int getLowestMeterId() {
     return getFirstMeterId();
-  }
-
-  /** Returns the burst settings of all current and earlier owners. Callable from any thread. */
-  default List<MeterBurst> getMeterBursts() {
-    return List.of();
   }
 
   /**

@@ -4,7 +4,7 @@ package org.netquorum.model;
 public enum SwitchCondition {
   /** More than one switch connects with this dpid. */
   DUPLICATE_DPID,
-  /** A rule of another writer can match reserved packets. */
+  /** Another writer has a rule in a table that netquorum owns. */
   FOREIGN_RULE,
   /** The switch refused to make its owner the master. */
   REFUSED_MASTER,

@@ -1,5 +1,6 @@
 package org.netquorum.model;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -39,6 +40,9 @@ public interface SwitchObserver {
   default ProbeResult getReportedProbeResult(int directedLink) {
     return ProbeResult.UNPREPARED;
   }
+
+  /** See {@link SwitchStateTable#getOverridingRules}; {@code encodedRules} may be empty. */
+  default void onOverridingRulesListed(int switchIndex, ByteString encodedRules) {}
 
   /** Returns how much later than usual the next probe of a switch should be sent. */
   default long getProbeExtensionNanos() {

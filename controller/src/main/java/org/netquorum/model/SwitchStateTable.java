@@ -1,5 +1,6 @@
 package org.netquorum.model;
 
+import com.google.protobuf.ByteString;
 import java.util.Map;
 
 /**
@@ -20,6 +21,11 @@ public interface SwitchStateTable {
    * switch keeps its conditions.
    */
   Map<SwitchCondition, String> getConditions(int switchIndex);
+
+  /** Returns the owner's encoding of the foreign rules that can take reserved packets. */
+  default ByteString getOverridingRules(int switchIndex) {
+    return ByteString.EMPTY;
+  }
 
   default boolean hasCondition(int switchIndex, SwitchCondition condition) {
     return getConditions(switchIndex).containsKey(condition);

@@ -137,7 +137,6 @@ final class AssignmentRound {
             id ->
                 Assignment.newBuilder()
                     .setControllerId(id)
-                    .setMeterBurst(controller.meterBurst())
                     .setIncarnation(controller.incarnation()))
         .addSwitchIndexes(switchIndex);
   }

@@ -3,19 +3,13 @@ package org.netquorum.ownership;
 import java.util.BitSet;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
-import org.netquorum.ownership.wire.BurstSetting;
 
 /**
  * The leader's assessment of one member.
  *
  * @param incarnation unknown if {@code state} is {@code SILENT} or {@code FAILED}
  */
-record ControllerStatus(
-    Member member,
-    State state,
-    long incarnation,
-    BitSet connectedSwitches,
-    BurstSetting meterBurst) {
+record ControllerStatus(Member member, State state, long incarnation, BitSet connectedSwitches) {
   enum State {
     /** Loses its switches. */
     FAILED,

@@ -8,10 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.ownership.wire.BurstSetting;
 import org.netquorum.ownership.wire.ControllerReport;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
@@ -32,7 +30,6 @@ public final class OwnershipManager implements ConnectionListener {
   private final PeerChannel channel;
   private final PeerHealth health;
   private final BooleanSupplier isDrained;
-  private final BurstSetting meterBurst;
   private final OwnerAssigner assigner;
   private final BitSet connectedSwitches = new BitSet();
   private @Nullable ByteString encodedConnections;
@@ -47,8 +44,7 @@ public final class OwnershipManager implements ConnectionListener {
       ReservationTable reservations,
       PeerChannel channel,
       PeerHealth health,
-      BooleanSupplier isDrained,
-      MeterBurst meterBurst) {
+      BooleanSupplier isDrained) {
     this.scheduler = scheduler;
     this.log = log;
     this.owners = owners;
@@ -56,7 +52,6 @@ public final class OwnershipManager implements ConnectionListener {
     this.channel = channel;
     this.health = health;
     this.isDrained = isDrained;
-    this.meterBurst = BurstSettings.encodeBurst(meterBurst);
     assigner = new OwnerAssigner(scheduler, log, owners, reservations, health);
   }
 
@@ -140,7 +135,6 @@ public final class OwnershipManager implements ConnectionListener {
             .setIncarnation(log.getIncarnation())
             .setReady(log.isReady())
             .setDraining(isDrained.getAsBoolean())
-            .setMeterBurst(meterBurst)
             .setConnectedSwitches(encodedConnections);
     for (Member member : log.getMembers()) {
       if (!health.isAlive(member.id())) {

@@ -11,11 +11,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.IdentifierFloors;
 import org.netquorum.model.Member;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -45,16 +43,15 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   private long epochFloor;
   private volatile int firstMeterId = MeterIds.MIN_FIRST_ID;
   private volatile int previousFirstMeterId;
-  private volatile List<MeterBurst> meterBursts = List.of();
 
   /** Returns a state without owners, in which all future epochs exceed {@code epochFloor}. */
   public static Snapshot createEmptySnapshot(long epochFloor, int firstMeterId) {
-    return createEmptySnapshot(epochFloor, firstMeterId, /* previousFirstMeterId= */ 0, List.of());
+    return createEmptySnapshot(epochFloor, firstMeterId, /* previousFirstMeterId= */ 0);
   }
 
-  /** {@code previousFirstMeterId} and {@code meterBursts} are those of the restored backup. */
+  /** {@code previousFirstMeterId} is that of the restored backup. */
   public static Snapshot createEmptySnapshot(
-      long epochFloor, int firstMeterId, int previousFirstMeterId, List<MeterBurst> meterBursts) {
+      long epochFloor, int firstMeterId, int previousFirstMeterId) {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
     if (epochFloor < 0 || epochFloor >= MAX_EPOCH) {
       throw new IllegalArgumentException(
@@ -64,7 +61,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
         epochFloor,
         firstMeterId,
         previousFirstMeterId,
-        meterBursts,
         new Owner[0],
         TokenState.getDefaultInstance());
   }
@@ -100,11 +96,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   }
 
   @Override
-  public List<MeterBurst> getMeterBursts() {
-    return meterBursts;
-  }
-
-  @Override
   public void addListener(Consumer<int[]> listener) {
     listeners.add(listener);
   }
@@ -124,7 +115,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     long basisIndex = Math.min(command.getBasisIndex(), index - 1);
     var changed = new IntArrayList();
     for (Assignment assignment : command.getAssignmentsList()) {
-      BurstSettings.decodeBurst(assignment.getMeterBurst()).ifPresent(this::addMeterBurst);
       for (int switchIndex : assignment.getSwitchIndexesList()) {
         if (assignSwitch(
             switchIndex,
@@ -137,10 +127,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       }
     }
     notifyListeners(changed.toIntArray());
-  }
-
-  private void addMeterBurst(MeterBurst burst) {
-    meterBursts = Stream.concat(meterBursts.stream(), Stream.of(burst)).distinct().toList();
   }
 
   @Override
@@ -165,7 +151,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
         epochFloor,
         firstMeterId,
         previousFirstMeterId,
-        meterBursts,
         copyOwners(0),
         tokens.getTable().getState());
   }
@@ -187,10 +172,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       epochFloor = snapshot.getEpochFloor();
       firstMeterId = snapshot.getFirstMeterId();
       previousFirstMeterId = snapshot.getPreviousFirstMeterId();
-      meterBursts =
-          snapshot.getMeterBurstsList().stream()
-              .flatMap(setting -> BurstSettings.decodeBurst(setting).stream())
-              .toList();
       owners = new AtomicReferenceArray<>(loaded);
       tokens.restoreState(snapshot.getTokens());
       notifyListeners(
@@ -204,7 +185,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       long epochFloor,
       int firstMeterId,
       int previousFirstMeterId,
-      List<MeterBurst> meterBursts,
       Owner[] owners,
       TokenState tokens) {
     return output -> {
@@ -213,7 +193,6 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
               .setEpochFloor(epochFloor)
               .setFirstMeterId(firstMeterId)
               .setPreviousFirstMeterId(previousFirstMeterId)
-              .addAllMeterBursts(meterBursts.stream().map(BurstSettings::encodeBurst).toList())
               .setTokens(tokens);
       for (Owner owner : owners) {
         snapshot.addOwners(

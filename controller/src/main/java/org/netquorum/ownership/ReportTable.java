@@ -8,7 +8,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.ownership.ControllerStatus.State;
-import org.netquorum.ownership.wire.BurstSetting;
 import org.netquorum.ownership.wire.ControllerReport;
 import org.netquorum.runtime.PeerHealth;
 
@@ -64,14 +63,9 @@ final class ReportTable {
       State state = assessMember(member.id(), entry, voters, nowNanos);
       var status =
           entry == null
-              ? new ControllerStatus(
-                  member, state, 0, new BitSet(0), BurstSetting.getDefaultInstance())
+              ? new ControllerStatus(member, state, 0, new BitSet(0))
               : new ControllerStatus(
-                  member,
-                  state,
-                  entry.report().getIncarnation(),
-                  entry.connectedSwitches(),
-                  entry.report().getMeterBurst());
+                  member, state, entry.report().getIncarnation(), entry.connectedSwitches());
       if (!status.isEligible()) {
         eligibleSinceNanos.remove(member.id());
       }

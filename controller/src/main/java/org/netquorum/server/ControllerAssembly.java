@@ -51,6 +51,7 @@ import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.server.watch.WatchPositions;
 import org.netquorum.southbound.Southbound;
+import org.netquorum.southbound.foreign.MoveRouter;
 import org.netquorum.southbound.session.IsolationDetector;
 import org.netquorum.token.TokenSource;
 import org.netquorum.view.NetworkView;
@@ -76,6 +77,7 @@ public final class ControllerAssembly {
   public static final int TOKEN_TOPIC = 8;
   private static final int FENCE_TOPIC = 9;
   private static final int MEMBER_PROBE_TOPIC = 10;
+  private static final int RULE_MOVE_TOPIC = 20;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -90,6 +92,7 @@ public final class ControllerAssembly {
   private final ReservationManager reservations;
   private final OwnershipManager ownership;
   private final Southbound southbound;
+  private final MoveRouter moveRouter;
   private final PolicyRunner policy;
   private final FenceTracker fences;
   private final TokenModule tokens;
@@ -200,8 +203,7 @@ public final class ControllerAssembly {
             reservationState,
             network.openChannel(stateThread, OWNERSHIP_TOPIC),
             health,
-            log::isDrained,
-            config.meterBurst());
+            log::isDrained);
     southbound =
         new Southbound(
             stateThread,
@@ -220,8 +222,15 @@ public final class ControllerAssembly {
             view.getObserver(),
             view.getSwitchStates()::getConditions,
             config.meterBurst(),
+            config.handoffTable(),
             flowCacheLag,
             new LocalRuleBudget(reservationState, new MemoryBudget(environment.getMaxHeapBytes())));
+    moveRouter =
+        new MoveRouter(
+            switchThread,
+            network.openChannel(switchThread, RULE_MOVE_TOPIC),
+            config.id(),
+            southbound::moveForeignRules);
     policy =
         new PolicyRunner(
             config,
@@ -338,7 +347,8 @@ public final class ControllerAssembly {
             countingLog,
             ownershipState,
             reservationState,
-            new OwnerFeed(stateThread, log, ownershipState, reservationState, positionOffset)),
+            new OwnerFeed(stateThread, log, ownershipState, reservationState, positionOffset),
+            moveRouter),
         new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, stateThread::getNanos),
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),

@@ -6,14 +6,17 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
@@ -42,6 +45,7 @@ import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
 import org.netquorum.southbound.session.SessionRegistry;
+import org.netquorum.southbound.wire.MoveRequest;
 
 /** The entry point of the data plane. */
 public final class Southbound {
@@ -73,6 +77,7 @@ public final class Southbound {
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
       MeterBurst meterBurst,
+      HandoffTable handoffTable,
       Supplier<FlowCacheLag> flowCacheLag,
       RuleBudget ruleBudget) {
     this.logScheduler = logScheduler;
@@ -88,7 +93,7 @@ public final class Southbound {
             owners::getFirstMeterId,
             owners::getLowestMeterId,
             meterBurst,
-            owners::getMeterBursts,
+            handoffTable,
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new HopConfirmationTracker(
                 switchScheduler, hopExchange, reservations::getInventory, owners),
@@ -189,6 +194,11 @@ public final class Southbound {
    */
   public void requestPortStatistics(int switchIndex) {
     ownedSwitches.requestPortStatistics(switchIndex);
+  }
+
+  /** Moves the foreign rules of a switch that this controller owns. Switch thread only. */
+  public CompletableFuture<MoveForeignRulesResponse> moveForeignRules(MoveRequest request) {
+    return ownedSwitches.moveForeignRules(request);
   }
 
   /** Returns the owned switches that are fenced and reconciled. Callable from any thread. */

@@ -1,11 +1,11 @@
 package org.netquorum.southbound;
 
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
@@ -28,7 +28,7 @@ public record SwitchContext(
     IntSupplier firstMeterId,
     IntSupplier lowestMeterId,
     MeterBurst meterBurst,
-    Supplier<List<MeterBurst>> ownerMeterBursts,
+    HandoffTable handoffTable,
     FencingReads fencingReads,
     HopConfirmationTracker hopConfirmations,
     VisibilityTracker visibility,

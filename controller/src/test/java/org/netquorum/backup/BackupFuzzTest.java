@@ -11,16 +11,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.model.MeterBurst;
 
 class BackupFuzzTest {
   private static final byte[] CONTENT =
       "a snapshot, a snapshot of reservations".getBytes(StandardCharsets.US_ASCII);
-  private static final Backup BACKUP =
-      new Backup(7, 3, 101, 51, List.of(MeterBurst.DEFAULT), output -> output.write(CONTENT));
+  private static final Backup BACKUP = new Backup(7, 3, 101, 51, output -> output.write(CONTENT));
 
   @TempDir Path directory;
 
@@ -49,9 +46,7 @@ class BackupFuzzTest {
   @Test
   void firstMeterIdIsKept() throws IOException {
     for (int firstMeterId : new int[] {1, 101}) {
-      byte[] encoded =
-          encodeBackup(
-              new Backup(7, 3, firstMeterId, 1, BACKUP.meterBursts(), BACKUP.reservations()));
+      byte[] encoded = encodeBackup(new Backup(7, 3, firstMeterId, 1, BACKUP.reservations()));
       Path file = Files.write(directory.resolve("backup"), encoded);
       assertEquals(firstMeterId, Backup.read(file).firstMeterId());
     }

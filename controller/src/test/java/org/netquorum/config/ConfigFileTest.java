@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 
@@ -47,7 +48,8 @@ class ConfigFileTest {
             null,
             100,
             MeterBurst.DEFAULT,
-            FlowCacheLag.DEFAULT),
+            FlowCacheLag.DEFAULT,
+            new HandoffTable(20)),
         ConfigFile.read(writeConfig("")));
   }
 

@@ -38,6 +38,8 @@ class MeterBurstConfigTest {
     "meter_burst_ms, 0",
     "meter_burst_ms, 1001",
     "meter_min_burst_kbit, 15",
+    "handoff_table, 1",
+    "handoff_table, 254",
     "flow_cache_lag_ms, -1",
     "flow_cache_lag_ms, 3001"
   })

@@ -13,7 +13,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
-import org.netquorum.ownership.wire.BurstSetting;
 
 /** The plans for 30,000 switches and 48 controllers in 8 regions, with one round per second. */
 class AssignmentPlannerTest {
@@ -35,8 +34,7 @@ class AssignmentPlannerTest {
               new Member(id, "r" + (id - 1) / REGION_SIZE, "host", 0, 0, 0),
               ControllerStatus.State.STABLE,
               1,
-              new BitSet(),
-              BurstSetting.getDefaultInstance()));
+              new BitSet()));
     }
     var random = new Random(1);
     List<Inventory.Switch> switches = new ArrayList<>();
@@ -103,11 +101,7 @@ class AssignmentPlannerTest {
         .subList(REGION_SIZE, 2 * REGION_SIZE)
         .replaceAll(status ->
             new ControllerStatus(
-                status.member(),
-                state,
-                status.incarnation() + 1,
-                status.connectedSwitches(),
-                status.meterBurst()));
+                status.member(), state, status.incarnation() + 1, status.connectedSwitches()));
   }
 
   /** Returns the number of switches that each command has moved. */

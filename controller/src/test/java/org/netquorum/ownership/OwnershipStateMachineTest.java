@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.StateMachine;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.Owner;
 import org.netquorum.ownership.wire.Assignment;
 import org.netquorum.ownership.wire.OwnershipCommand;
@@ -73,20 +72,6 @@ class OwnershipStateMachineTest {
     assertEquals(1, state.getFirstMeterId());
     loadSnapshot(later);
     assertEquals(101, state.getFirstMeterId());
-  }
-
-  @Test
-  void burstSettingsOfTheBackupAndOfAllOwnersAreKeptInLaterSnapshots() throws IOException {
-    MeterBurst restored = new MeterBurst(50, 16);
-    loadSnapshot(OwnershipStateMachine.createEmptySnapshot(0, 101, 101, List.of(restored)));
-    var assignment =
-        Assignment.newBuilder().setMeterBurst(BurstSettings.encodeBurst(MeterBurst.DEFAULT));
-    var command =
-        OwnershipCommand.newBuilder().addAssignments(assignment).addAssignments(assignment);
-    state.apply(2, command.build().toByteString());
-    assignSwitches(3, 2, 1, 0);
-    loadSnapshot(state.captureSnapshot());
-    assertEquals(List.of(restored, MeterBurst.DEFAULT), state.getMeterBursts());
   }
 
   @Test

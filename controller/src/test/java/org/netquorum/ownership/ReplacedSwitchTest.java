@@ -14,17 +14,12 @@ import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.ownership.wire.BurstSetting;
 
 class ReplacedSwitchTest {
   private final OwnershipStateMachine owners = new OwnershipStateMachine();
   private final ControllerStatus controller =
       new ControllerStatus(
-          new Member(1, "r", "localhost", 0, 0, 0),
-          ControllerStatus.State.STABLE,
-          1,
-          new BitSet(),
-          BurstSetting.getDefaultInstance());
+          new Member(1, "r", "localhost", 0, 0, 0), ControllerStatus.State.STABLE, 1, new BitSet());
 
   @Test
   void readOfAReplacementCoversTheAssignmentsOfTheReplacedSwitch() {

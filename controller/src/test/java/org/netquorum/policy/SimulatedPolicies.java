@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.netquorum.api.Quorum;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
@@ -188,7 +189,8 @@ final class SimulatedPolicies {
               null,
               writeBudgetMillis,
               MeterBurst.DEFAULT,
-              FlowCacheLag.DEFAULT);
+              FlowCacheLag.DEFAULT,
+              HandoffTable.DEFAULT);
       runner =
           new PolicyRunner(
               config,

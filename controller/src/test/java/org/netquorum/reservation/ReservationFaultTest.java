@@ -3,6 +3,7 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,8 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.server.service.ReservationEncoder;
+import org.netquorum.southbound.openflow.FlowKey;
+import org.netquorum.southbound.openflow.FlowMatch;
 
 /** The faults that a reply derives from the view. */
 class ReservationFaultTest {
@@ -36,7 +39,7 @@ class ReservationFaultTest {
     "y, REFUSED_RULE, ''",
     "a, REFUSED_METER, RULES_REFUSED a 0",
     "x, REFUSED_METER, ''",
-    "a, FOREIGN_RULE, FOREIGN_RULE a 0",
+    "a, FOREIGN_RULE, ''",
     "b, DUPLICATE_DPID, DUPLICATE_DPID b 0",
     "x, UNANSWERED_BARRIER, SWITCH_UNREACHABLE x 0",
     "x, MISSING_PORTS, ''"
@@ -53,6 +56,26 @@ class ReservationFaultTest {
   void delayAboveTheBoundIsAFault(int delayMicros, String expected) {
     cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a x 10 " + delayMicros)));
     assertEquals(expected, formatFaults());
+  }
+
+  @Test
+  void foreignRuleIsAFaultOfExactlyTheReservationsWhosePacketsItCanTake() {
+    ReservationRecord first = reserveWithPorts("first", "a", 7, "b", 9);
+    ReservationRecord second = reserveWithPorts("second", "a", 8, "b", 9);
+    int source = record.demand().source();
+    Supplier<List<String>> faults =
+        () -> List.of(formatFaults(record), formatFaults(first), formatFaults(second));
+    cluster.linkStates.setOverridingRule(
+        source, new FlowKey(0, 39_999, FlowMatch.ANY.withInPort(7)));
+    assertEquals(List.of("", "FOREIGN_RULE a 0", ""), faults.get());
+    cluster.linkStates.setOverridingRule(source, new FlowKey(0, 40_000, FlowMatch.ANY_MPLS));
+    assertEquals(List.of("FOREIGN_RULE a 0", "", ""), faults.get());
+    cluster.linkStates.setOverridingRule(source, new FlowKey(0, 35_000, FlowMatch.ANY));
+    assertEquals(List.of("", "", ""), faults.get());
+    cluster.linkStates.setOverridingRule(
+        cluster.getState().getInventory().findSwitch("x"),
+        new FlowKey(0, 50_000, FlowMatch.ofLabel(0, second.getCurrentPath().labels()[0])));
+    assertEquals(List.of("", "", "FOREIGN_RULE x 0"), faults.get());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.runtime.PeerHealth;
+import org.netquorum.southbound.openflow.FlowKey;
+import org.netquorum.southbound.openflow.FlowKeyCodec;
 
 /**
  * Link and switch states that a test sets, and a failure detector that suspects the controllers it
@@ -27,6 +30,7 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   final Set<List<Integer>> downPorts = new HashSet<>();
 
   private final Map<Integer, Map<SwitchCondition, String>> conditionsBySwitch = new HashMap<>();
+  private final Map<Integer, ByteString> overridingRulesBySwitch = new HashMap<>();
   final Set<Integer> flappingLinks = new HashSet<>();
   final Set<Integer> unreachableSwitches = new HashSet<>();
   private long changeCount;
@@ -88,6 +92,15 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   }
 
   /** A null {@code condition} clears the previous one. */
+  void setOverridingRule(int switchIndex, FlowKey key) {
+    overridingRulesBySwitch.put(switchIndex, FlowKeyCodec.encodeKeys(List.of(key)));
+  }
+
+  @Override
+  public ByteString getOverridingRules(int switchIndex) {
+    return overridingRulesBySwitch.getOrDefault(switchIndex, ByteString.EMPTY);
+  }
+
   void setCondition(int switchIndex, SwitchCondition condition) {
     conditionsBySwitch.put(switchIndex, condition == null ? Map.of() : Map.of(condition, ""));
     changeCount++;

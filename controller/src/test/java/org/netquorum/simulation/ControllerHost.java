@@ -29,6 +29,7 @@ import org.netquorum.consensus.simulation.StorageHost;
 import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
@@ -251,7 +252,8 @@ public final class ControllerHost {
               null,
               ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
               MeterBurst.DEFAULT,
-              deployment.getSettings().flowCacheLag());
+              deployment.getSettings().flowCacheLag(),
+              HandoffTable.DEFAULT);
       try {
         assembly = new ControllerAssembly(config, this);
       } catch (IOException failure) {

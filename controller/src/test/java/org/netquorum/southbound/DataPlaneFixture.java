@@ -42,7 +42,6 @@ public final class DataPlaneFixture {
   public final EventQueue events = new EventQueue();
   final SeededBug bug;
   final MeterBurst meterBurst;
-  final List<MeterBurst> ownerMeterBursts = new ArrayList<>();
   final FlowCacheLag flowCacheLag;
   public final Inventory inventory = createInventory();
   public final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
@@ -75,7 +74,6 @@ public final class DataPlaneFixture {
     this.flowCacheLag = flowCacheLag;
     this.bug = bug;
     this.meterBurst = meterBurst;
-    ownerMeterBursts.add(meterBurst);
     Arrays.setAll(nextLabelByLink, DataPlaneFixture::getFirstLabel);
     for (int id = 1; id <= CONTROLLER_COUNT; id++) {
       controllers.add(new FakeController(this, id));

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
@@ -137,6 +137,7 @@ public final class FakeController
             this,
             this::findPublishedConditions,
             fixture.meterBurst,
+            HandoffTable.DEFAULT,
             () -> fixture.flowCacheLag,
             this);
     southbound.start();
@@ -415,11 +416,6 @@ public final class FakeController
   @Override
   public int getLowestMeterId() {
     return Math.min(fixture.previousFirstMeterId, fixture.firstMeterId);
-  }
-
-  @Override
-  public List<MeterBurst> getMeterBursts() {
-    return fixture.ownerMeterBursts;
   }
 
   @Override

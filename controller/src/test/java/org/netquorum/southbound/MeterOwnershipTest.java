@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
@@ -168,7 +167,6 @@ class MeterOwnershipTest {
 
   @Test
   void unusedMeterAndMeterOfAnOrphanRuleWithAnEarlierBurstAreDeleted() {
-    fixture.ownerMeterBursts.add(new MeterBurst(90, 600));
     List.copyOf(source.connections).forEach(FakeSwitch.Connection::close);
     source.rules.replaceAll((match, rule) ->
         TestRules.createRule(match, 1, rule.meterId(), rule.outLabel(), rule.outPort()));
@@ -228,7 +226,6 @@ class MeterOwnershipTest {
 
   @Test
   void meterWithTheBurstOfAnEarlierConfigurationIsConvertedInPlace() {
-    fixture.ownerMeterBursts.add(new MeterBurst(90, 600));
     source.meterBursts.put(101, 9000L);
     fixture.assignOwner(0, 2);
     awaitConvergence();

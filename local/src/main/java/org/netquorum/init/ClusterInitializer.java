@@ -18,6 +18,7 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.inventory.RegionNames;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
@@ -153,7 +154,8 @@ public final class ClusterInitializer {
                 ? ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS
                 : template.writeBudgetMillis(),
             template == null ? MeterBurst.DEFAULT : template.meterBurst(),
-            template == null ? FlowCacheLag.DEFAULT : template.flowCacheLag());
+            template == null ? FlowCacheLag.DEFAULT : template.flowCacheLag(),
+            template == null ? HandoffTable.DEFAULT : template.handoffTable());
     if (state == null) {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {

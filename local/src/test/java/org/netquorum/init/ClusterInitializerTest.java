@@ -25,6 +25,7 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.security.Role;
@@ -104,13 +105,15 @@ class ClusterInitializerTest {
             0,
             250,
             new MeterBurst(20, 900),
-            new FlowCacheLag(2000));
+            new FlowCacheLag(2000),
+            new HandoffTable(20));
     Files.delete(file);
     ConfigFile.write(edited, file);
 
     ControllerConfig added =
         ConfigFile.read(ClusterInitializer.addControllers(directory, ONE_HOST).getFirst());
     assertEquals(edited.flowCacheLag(), added.flowCacheLag());
+    assertEquals(edited.handoffTable(), added.handoffTable());
     assertEquals(edited.meterBurst(), added.meterBurst());
     assertEquals(edited.writeBudgetMillis(), added.writeBudgetMillis());
     assertNull(added.toleratedRollbacks());

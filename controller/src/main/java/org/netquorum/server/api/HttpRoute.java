@@ -49,6 +49,10 @@ record HttpRoute(
           create(HttpMethod.PUT, INVENTORY_PATH, InventoryServiceGrpc.getLoadTopologyMethod()),
           create(
               HttpMethod.GET, "/v1/switches/{id}/owner", OwnershipServiceGrpc.getGetOwnerMethod()),
+          create(
+              HttpMethod.POST,
+              "/v1/switches/{id}/move-foreign-rules",
+              OwnershipServiceGrpc.getMoveForeignRulesMethod()),
           create(HttpMethod.GET, "/v1/topology", ViewServiceGrpc.getGetTopologyMethod()),
           create(HttpMethod.GET, "/v1/load", ViewServiceGrpc.getGetLoadMethod()),
           create(HttpMethod.GET, "/v1/quorums", QuorumServiceGrpc.getGetQuorumsMethod()),

@@ -75,7 +75,6 @@ public final class BackupExporter {
         owners.getMaxEpoch(),
         owners.getFirstMeterId(),
         owners.getLowestMeterId(),
-        owners.getMeterBursts(),
         snapshot);
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.server.service;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.AccessPortBookings;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.southbound.foreign.OverridingRules;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.rules.RuleLayout;
 
 /** Compares one reservation with the local view, in a few lock-free lookups per hop. */
 final class FaultFinder {
@@ -132,9 +136,28 @@ final class FaultFinder {
     if (conditions.containsKey(SwitchCondition.DUPLICATE_DPID)) {
       addFault(Reason.DUPLICATE_DPID, switchIndex, 0);
     }
-    if (conditions.containsKey(SwitchCondition.FOREIGN_RULE)) {
+    ByteString foreignRules = switchStates.getOverridingRules(switchIndex);
+    if (!foreignRules.isEmpty() && isOverridden(switchIndex, foreignRules)) {
       addFault(Reason.FOREIGN_RULE, switchIndex, 0);
     }
+  }
+
+  /** Returns whether {@code foreignRules} can take packets from the reservation's rule there. */
+  private boolean isOverridden(int switchIndex, ByteString foreignRules) {
+    if (switchIndex == view.record().demand().source()) {
+      return OverridingRules.overridesMatch(
+          foreignRules, RuleLayout.getIngressMatch(view.record()));
+    }
+    PathVersion path = view.record().getCurrentPath();
+    for (int hop = 0; path != null && hop < path.links().length; hop++) {
+      int link = path.links()[hop];
+      if (view.inventory().getTarget(link) == switchIndex) {
+        return OverridingRules.overridesMatch(
+            foreignRules,
+            FlowMatch.ofLabel(view.inventory().getTargetPort(link), path.labels()[hop]));
+      }
+    }
+    return false;
   }
 
   private void addFault(Reason reason, int switchIndex, int port) {

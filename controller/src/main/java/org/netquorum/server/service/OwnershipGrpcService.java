@@ -2,6 +2,8 @@ package org.netquorum.server.service;
 
 import io.grpc.stub.StreamObserver;
 import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.MoveForeignRulesRequest;
+import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.SwitchOwner;
@@ -15,19 +17,25 @@ import org.netquorum.ownership.OwnerReader;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.watch.OwnerFeed;
+import org.netquorum.southbound.foreign.MoveRouter;
 
-/** Serves reads and watches of switch owners. */
+/** Serves reads and watches of switch owners, and the calls that an owner executes. */
 public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipServiceImplBase {
   private final Scheduler stateThread;
   private final OwnerReader reader;
   private final OwnerFeed feed;
+  private final ReservationTable reservations;
+  private final MoveRouter moveRouter;
 
   public OwnershipGrpcService(
       Scheduler stateThread,
       ReplicatedLog log,
       OwnerTable owners,
       ReservationTable reservations,
-      OwnerFeed feed) {
+      OwnerFeed feed,
+      MoveRouter moveRouter) {
+    this.reservations = reservations;
+    this.moveRouter = moveRouter;
     this.stateThread = stateThread;
     this.feed = feed;
     reader = new OwnerReader(stateThread, log, owners, reservations);
@@ -47,6 +55,22 @@ public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipSe
   @Override
   public void watchOwners(WatchOwnersRequest request, StreamObserver<OwnerEvents> observer) {
     feed.startWatch(request.getResumeIndex(), observer);
+  }
+
+  /** A move is idempotent and undoes no write, so no later write can make its fence stale. */
+  @Override
+  public void moveForeignRules(
+      MoveForeignRulesRequest request, StreamObserver<MoveForeignRulesResponse> observer) {
+    Replies.reply(
+        observer,
+        () -> {
+          String switchId = Arguments.checkName("id", request.getId());
+          return Replies.<Owner>submit(stateThread, reply -> reader.readOwner(switchId, reply))
+              .thenCompose(owner ->
+                  moveRouter.moveRules(
+                      reservations.getInventory().findSwitch(switchId), owner, request.getDryRun()))
+              .thenApply(response -> response.toBuilder().setSwitch(switchId).build());
+        });
   }
 
   private static SwitchOwner encodeOwner(String switchId, Owner owner) {

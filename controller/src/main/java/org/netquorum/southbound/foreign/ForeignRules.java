@@ -1,12 +1,13 @@
 package org.netquorum.southbound.foreign;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.RuleRelocation;
 
 /**
  * The rules of other writers in one listing of a switch.
@@ -19,10 +20,51 @@ public final class ForeignRules {
   private final Pipeline pipeline;
   private final List<FlowRule> rules;
 
-  /** Ignores the rules of {@code listedRules} that have netquorum's cookie. */
+  /** The highest priority of a listed MPLS drop rule, or -1. */
+  private final int listedDropPriority;
+
+  /** {@code listedRules} must include the static rules of the listing. */
   public ForeignRules(Pipeline pipeline, List<FlowRule> listedRules) {
     this.pipeline = pipeline;
     rules = listedRules.stream().filter(rule -> !rule.isOwn()).toList();
+    listedDropPriority =
+        listedRules.stream()
+            .filter(Pipeline::isMplsDropRule)
+            .mapToInt(FlowRule::priority)
+            .max()
+            .orElse(-1);
+  }
+
+  /**
+   * Returns the MPLS drop rule and the handoff rule, as far as they neither overwrite a foreign
+   * rule of table 0 nor take packets from one that works today.
+   */
+  public List<FlowRule> createTableRules() {
+    int dropPriority = selectDropPriority();
+    if (dropPriority <= 0) {
+      return List.of(); // The table miss drops unknown labels.
+    }
+    FlowRule dropRule = Pipeline.createMplsDropRule(dropPriority);
+    // OpenFlow leaves the choice between rules of one priority undefined.
+    return listUnmovedRules().stream().anyMatch(rule -> rule.priority() == 0)
+        ? List.of(dropRule)
+        : List.of(dropRule, pipeline.createHandoffRule());
+  }
+
+  /**
+   * The drop rule stays below the foreign MPLS rules that it does not outrank yet. It never moves
+   * down, so no later rule of another writer can open the switch to unknown labels.
+   */
+  int selectDropPriority() {
+    int maxPriority = Pipeline.MPLS_DROP_PRIORITY;
+    BitSet usedPriorities = new BitSet();
+    for (FlowRule rule : listUnmovedRules()) {
+      if (rule.match().isMpls() && rule.priority() > listedDropPriority) {
+        usedPriorities.set(rule.priority());
+        maxPriority = rule.isDropRule() ? maxPriority : Math.min(maxPriority, rule.priority());
+      }
+    }
+    return usedPriorities.previousClearBit(maxPriority);
   }
 
   public List<FlowRule> listHandoffTable() {
@@ -41,7 +83,7 @@ public final class ForeignRules {
   }
 
   /** Returns the misplaced rules of table 0 whose {@link #createReplacements} are incomplete. */
-  public List<FlowRule> listUnmovedRules() {
+  private List<FlowRule> listUnmovedRules() {
     Set<FlowRule> listed = new HashSet<>(rules);
     return listMisplacedRules().stream()
         .filter(rule -> rule.table() == 0 && !listed.containsAll(createReplacements(rule)))
@@ -52,8 +94,7 @@ public final class ForeignRules {
    * Returns the copy of {@code rule} in the handoff table, and its MPLS entry rule if it has one.
    */
   List<FlowRule> createReplacements(FlowRule rule) {
-    FlowRule copy =
-        rule.withKey(new FlowKey(pipeline.handoffTable(), rule.priority(), rule.match()));
+    FlowRule copy = RuleRelocation.createCopy(pipeline, rule);
     if (!rule.match().isMpls() || rule.isDropRule()) {
       return List.of(copy);
     }
@@ -61,6 +102,11 @@ public final class ForeignRules {
         rule.withPriority(Pipeline.MPLS_ENTRY_PRIORITY)
             .withInstructions(List.of(new Instruction.GotoTable(pipeline.handoffTable())));
     return List.of(copy, entry);
+  }
+
+  static String describeRule(FlowRule rule) {
+    return "table %d, priority %d, cookie 0x%x"
+        .formatted(rule.table(), rule.priority(), rule.cookie());
   }
 
   private boolean isMplsEntryRule(FlowRule rule) {

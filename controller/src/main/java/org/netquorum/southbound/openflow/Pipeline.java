@@ -6,6 +6,7 @@ import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_MPLS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.netquorum.model.HandoffTable;
 
 /**
  * The table layout of one switch, and the form of each kind of rule in it.
@@ -27,12 +28,7 @@ import java.util.List;
  * </pre>
  */
 public record Pipeline(Dialect dialect, int handoffTable) {
-  public static final int DEFAULT_HANDOFF_TABLE = 100;
-
-  /** Leaves one private table. */
-  public static final int MIN_HANDOFF_TABLE = 2;
-
-  public static final int MAX_HANDOFF_TABLE = 253;
+  public static final int DEFAULT_HANDOFF_TABLE = HandoffTable.DEFAULT.number();
   public static final int MAX_PRIVATE_TABLE_COUNT = 8;
 
   /** The MPLS drop rule and the handoff rule. */
@@ -62,8 +58,9 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   /**
    * A switch whose {@code tableCount} excludes {@code handoffTable} hands off to its last table.
    */
-  public static Pipeline forSwitch(Dialect dialect, int tableCount, int handoffTable) {
-    return new Pipeline(dialect, Math.clamp(tableCount - 1, MIN_HANDOFF_TABLE, handoffTable));
+  public static Pipeline forSwitch(Dialect dialect, int tableCount, HandoffTable handoffTable) {
+    return new Pipeline(
+        dialect, Math.clamp(tableCount - 1, HandoffTable.MIN_NUMBER, handoffTable.number()));
   }
 
   public int getFirstPrivateTable() {

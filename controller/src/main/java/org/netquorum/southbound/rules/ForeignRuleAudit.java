@@ -2,28 +2,29 @@ package org.netquorum.southbound.rules;
 
 import java.util.List;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.foreign.ForeignRuleReport;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
-import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.session.OwnedSwitch;
 import org.netquorum.southbound.session.SwitchSession;
 
 /**
- * Reports a rule of another writer that can take reserved packets. OpenFlow 1.3 does not announce
- * added rules, and a listing is expensive, so the foreign rules are counted often and listed when
- * their count changes. So are the rules with our cookie, which a restored dump can add.
+ * Reports the rules of other writers that use netquorum's tables or meters. OpenFlow 1.3 does not
+ * announce added rules, and a listing is expensive, so the foreign rules are counted often and
+ * listed when their count changes. So are the rules with our cookie, which a restored dump can add.
  */
 public final class ForeignRuleAudit {
   private static final int PERIOD_TICKS = 250;
 
-  /** Bounds the work of one period; the next period continues with the following foreign rule. */
-  private static final int MAX_COMPARISON_COUNT = 100_000;
-
+  private final SwitchContext context;
   private final OwnedSwitch owned;
   private final SwitchSession session;
-  private List<FlowRule> candidates = List.of();
-  private int candidateIndex;
+  private ForeignRuleReport report = ForeignRuleReport.EMPTY;
+
+  /** The meters of our range that foreign rules used when the table was attached. */
+  private List<Integer> attachedMeterIds = List.of();
+
   private long listedCount;
 
   /** The foreign rules at the last count or listing. */
@@ -36,21 +37,38 @@ public final class ForeignRuleAudit {
   /** The reply to {@code totalCountXid}, or -1 before it. */
   private long totalCount;
 
-  public ForeignRuleAudit(OwnedSwitch owned, SwitchSession session) {
+  public ForeignRuleAudit(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+    this.context = context;
     this.owned = owned;
     this.session = session;
     remainingTicks = PERIOD_TICKS - owned.getIndex() % PERIOD_TICKS;
   }
 
+  /** {@code listedRules} are the foreign rules, and ours that belong to no reservation. */
+  public void onAttached(List<FlowRule> listedRules) {
+    publishReport(listedRules);
+    attachedMeterIds = report.meterIds();
+  }
+
+  /** Like {@link #onAttached}, for a later listing. It also updates the static rules. */
   public void setListedRules(List<FlowRule> listedRules) {
-    List<FlowRule> rules = listedRules.stream().filter(rule -> !rule.isOwn()).toList();
-    listedCount = rules.size();
+    owned.getRules().setListedRules(listedRules);
+    publishReport(listedRules);
+  }
+
+  private void publishReport(List<FlowRule> listedRules) {
+    listedCount = listedRules.stream().filter(rule -> !rule.isOwn()).count();
     foreignCount = listedCount;
-    candidates =
-        rules.stream()
-            .filter(rule -> rule.table() == 0 && rule.priority() >= Pipeline.IPV4_BASE_PRIORITY)
-            .toList();
+    report =
+        ForeignRuleReport.create(
+            session.getPipeline(), listedRules, owned.getRules().getMeters()::isAllocatable);
+    context.observer().onOverridingRulesListed(owned.getIndex(), report.overridingRules());
     updateCondition();
+  }
+
+  /** Returns whether the meters must be divided between the writers again. */
+  boolean hasMeterUseChanged() {
+    return !report.meterIds().equals(attachedMeterIds);
   }
 
   /** Returns the number of foreign rules at the last count or listing. */
@@ -69,7 +87,7 @@ public final class ForeignRuleAudit {
       return;
     }
     remainingTicks = PERIOD_TICKS;
-    updateCondition(); // Our own rules may have changed.
+    updateCondition(); // The port of an MPLS entry rule may have become a link.
     totalCount = -1;
     totalCountXid = session.send(Request.RULE_COUNT);
     ownCountXid = session.sendNow(Request.OWN_RULE_COUNT);
@@ -86,26 +104,21 @@ public final class ForeignRuleAudit {
     if (totalCount >= 0) {
       foreignCount = totalCount - ruleCount;
     }
-    return hasCountChanged() || !owned.getRules().matchesRuleCount(ruleCount);
+    return hasCountChanged()
+        || hasMeterUseChanged()
+        || !owned.getRules().matchesRuleCount(ruleCount);
+  }
+
+  public boolean isLinkPort(int port) {
+    return context.inventory().get().findLink(owned.getIndex(), port) >= 0;
   }
 
   private void updateCondition() {
-    List<FlowMatch> matches = candidates.isEmpty() ? List.of() : owned.getRules().listMatches();
-    int ruleLimit =
-        Math.min(candidates.size(), Math.ceilDiv(MAX_COMPARISON_COUNT, matches.size() + 1));
-    for (int count = 0; count < ruleLimit; count++) {
-      FlowRule rule = candidates.get(candidateIndex % candidates.size());
-      if (matches.stream()
-          .anyMatch(
-              match -> rule.priority() >= match.getPriority() && rule.match().overlaps(match))) {
-        owned.raiseCondition(
-            SwitchCondition.FOREIGN_RULE,
-            "has a rule of another writer that can take reserved packets: priority %d, cookie 0x%x"
-                .formatted(rule.priority(), rule.cookie()));
-        return;
-      }
-      candidateIndex = (candidateIndex + 1) % candidates.size();
+    String problem = report.describeProblem(this::isLinkPort);
+    if (problem == null) {
+      owned.clearCondition(SwitchCondition.FOREIGN_RULE);
+    } else {
+      owned.raiseCondition(SwitchCondition.FOREIGN_RULE, problem);
     }
-    owned.clearCondition(SwitchCondition.FOREIGN_RULE);
   }
 }

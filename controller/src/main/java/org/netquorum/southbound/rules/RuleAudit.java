@@ -161,16 +161,17 @@ public final class RuleAudit {
       return false;
     }
     if (includesForeignRules) {
-      rules.setListedRules(listedRules);
       foreignAudit.setListedRules(listedRules);
     }
     // Our own commands may have changed a rule before its page.
-    boolean differs = unlistedRules.stream().anyMatch(rules::isInstalled);
+    boolean differs =
+        unlistedRules.stream().anyMatch(rules::isInstalled) || foreignAudit.hasMeterUseChanged();
     clearListing();
     return differs;
   }
 
-  private void clearListing() {
+  /** Abandons the listing in progress, if any. */
+  public void clearListing() {
     requestXid = SwitchSession.NO_XID;
     splitter = null;
     smallPages.clear();

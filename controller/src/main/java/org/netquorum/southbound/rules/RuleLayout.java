@@ -14,7 +14,7 @@ import org.netquorum.southbound.openflow.Pipeline;
 public final class RuleLayout {
   private RuleLayout() {}
 
-  static FlowMatch getIngressMatch(ReservationRecord record) {
+  public static FlowMatch getIngressMatch(ReservationRecord record) {
     TrafficMatch match = record.demand().match();
     if (match == null) {
       return FlowMatch.ofLabel(0, record.bindingLabel());

@@ -1,14 +1,17 @@
 package org.netquorum.southbound.session;
 
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.consensus.ReplicatedLog.ReadCallback;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.TimedFlowCache;
+import org.netquorum.southbound.foreign.RuleMove;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.Role;
@@ -81,13 +84,14 @@ final class MasterSession {
   private @Nullable MeterAudit audit;
   private @Nullable Runnable handoverFinishAction;
   private @Nullable RuleAudit ruleAudit;
+  private @Nullable RuleMove ruleMove;
 
   MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
     this.owned = owned;
     this.session = session;
     monitor = new SwitchMonitor(context, owned, session);
-    foreignAudit = new ForeignRuleAudit(owned, session);
+    foreignAudit = new ForeignRuleAudit(context, owned, session);
     flowCache = new TimedFlowCache(context.scheduler(), this::getFlowCacheLag);
     surplusRules = context.surplusRules().new Account();
   }
@@ -156,6 +160,17 @@ final class MasterSession {
     return wasFenced;
   }
 
+  /** Returns null unless this session is writing, and runs no other move. */
+  @Nullable CompletableFuture<MoveForeignRulesResponse> startRuleMove(boolean isDryRun) {
+    if (state != State.WRITING || ruleMove != null) {
+      return null;
+    }
+    // The pages of an audit in progress would mix the tables before and after the move.
+    Objects.requireNonNull(ruleAudit).clearListing();
+    ruleMove = new RuleMove(context.scheduler(), session, owned.getRules(), foreignAudit, isDryRun);
+    return ruleMove.start().whenComplete((_, _) -> ruleMove = null);
+  }
+
   void requestPortStatistics() {
     monitor.requestPortStatistics();
   }
@@ -168,7 +183,9 @@ final class MasterSession {
       owned.getRules().checkGraphRevision();
       reconciler.tick(nowNanos, elapsedTicks);
     }
-    if (audit != null && ruleAudit != null) {
+    if (ruleMove != null) {
+      commandCount += TABLE_READ_COMMAND_COUNT;
+    } else if (audit != null && ruleAudit != null) {
       audit.tick(elapsedTicks);
       ruleAudit.tick(elapsedTicks);
       foreignAudit.tick(elapsedTicks);
@@ -217,7 +234,9 @@ final class MasterSession {
       case SwitchMessage.RuleCount reply -> {
         if (ruleAudit != null && ruleAudit.findDifference(xid, reply)) {
           readTables();
-        } else if (ruleAudit != null && foreignAudit.findDifference(xid, reply.count())) {
+        } else if (ruleAudit != null
+            && ruleMove == null
+            && foreignAudit.findDifference(xid, reply.count())) {
           ruleAudit.onCountChanged();
         }
       }
@@ -327,7 +346,7 @@ final class MasterSession {
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
       ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
-      foreignAudit.setListedRules(actual.listStaticRuleInputs());
+      foreignAudit.onAttached(actual.listStaticRuleInputs());
     }
   }
 
@@ -371,6 +390,9 @@ final class MasterSession {
       suspendSession(SwitchCondition.REFUSED_REQUEST, "refused to list its tables with " + error);
     } else if (writer != null && ruleAudit != null) {
       ruleAudit.onError(xid);
+      if (ruleMove != null) {
+        ruleMove.onError(xid, error);
+      }
       writer.onError(xid, error);
     }
   }
@@ -409,6 +431,9 @@ final class MasterSession {
     transitionCount++;
     if (next != State.WRITING) {
       surplusRules.releaseRules();
+    }
+    if (ruleMove != null) {
+      ruleMove.interrupt("the owner must read the tables again");
     }
     contents = new TableContents();
     if (writer != null) {

@@ -1,7 +1,9 @@
 package org.netquorum.southbound.session;
 
 import java.util.EnumSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.rules.RuleTable;
@@ -165,6 +167,11 @@ public final class OwnedSwitch {
     if (master != null && !handingOver) {
       master.requestPortStatistics();
     }
+  }
+
+  /** See {@link MasterSession#startRuleMove}. */
+  @Nullable CompletableFuture<MoveForeignRulesResponse> startRuleMove(boolean isDryRun) {
+    return master == null ? null : master.startRuleMove(isDryRun);
   }
 
   void onDuplicateFound() {

@@ -3,9 +3,13 @@ package org.netquorum.southbound.session;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.MoveForeignRulesResponse;
+import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
@@ -14,6 +18,7 @@ import org.netquorum.southbound.rules.EarlyRule;
 import org.netquorum.southbound.rules.RuleLayout;
 import org.netquorum.southbound.rules.RuleTable;
 import org.netquorum.southbound.wire.HopQuery;
+import org.netquorum.southbound.wire.MoveRequest;
 
 /** The switches that this controller owns, and the session through which it programs each. */
 public final class OwnedSwitches {
@@ -173,6 +178,20 @@ public final class OwnedSwitches {
     if (owned != null) {
       owned.requestPortStatistics();
     }
+  }
+
+  public CompletableFuture<MoveForeignRulesResponse> moveForeignRules(MoveRequest request) {
+    OwnedSwitch owned = switches.get(request.getSwitchIndex());
+    CompletableFuture<MoveForeignRulesResponse> result =
+        owned != null && owned.getEpoch() == request.getEpoch()
+            ? owned.startRuleMove(request.getDryRun())
+            : null;
+    return result != null
+        ? result
+        : CompletableFuture.failedFuture(
+            new ApiException(
+                Reason.OVERLOADED,
+                "the switch has no owner that is connected and has read its tables, or another move is running"));
   }
 
   /** Returns the count at the last tick, without removed switches. Callable from any thread. */

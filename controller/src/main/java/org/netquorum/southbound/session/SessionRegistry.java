@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.slf4j.Logger;
@@ -102,6 +103,10 @@ public final class SessionRegistry {
 
   public void closeSessions() {
     sessions.forEach(SwitchSession::closeQuietly);
+  }
+
+  HandoffTable getHandoffTable() {
+    return context.handoffTable();
   }
 
   void onIdentified(SwitchSession session, long dpid) {

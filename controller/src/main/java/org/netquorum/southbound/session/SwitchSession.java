@@ -96,7 +96,8 @@ public final class SwitchSession implements SwitchConnection.Handler {
   /**
    * {@code replyHandler} receives each part of the reply; null leaves them to the master session.
    */
-  int sendRequest(ControllerMessage request, @Nullable Consumer<SwitchMessage> replyHandler) {
+  public int sendRequest(
+      ControllerMessage request, @Nullable Consumer<SwitchMessage> replyHandler) {
     int xid = bufferRequest(request, replyHandler);
     connection.flush();
     return xid;
@@ -109,7 +110,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   }
 
   public Pipeline getPipeline() {
-    return Pipeline.forSwitch(dialect, tableCount, Pipeline.DEFAULT_HANDOFF_TABLE);
+    return Pipeline.forSwitch(dialect, tableCount, registry.getHandoffTable());
   }
 
   Dialect getDialect() {

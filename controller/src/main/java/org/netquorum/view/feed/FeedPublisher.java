@@ -1,6 +1,7 @@
 package org.netquorum.view.feed;
 
 import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
@@ -55,6 +56,9 @@ public final class FeedPublisher implements SwitchObserver {
   private int extraProbeCount;
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Map<SwitchCondition, String>> conditionsBySwitch =
+      new Int2ObjectOpenHashMap<>();
+
+  private final Int2ObjectOpenHashMap<ByteString> overridingRulesBySwitch =
       new Int2ObjectOpenHashMap<>();
 
   /** The switches whose details may have changed since the watermark last advanced. */
@@ -146,6 +150,14 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
+  public void onOverridingRulesListed(int switchIndex, ByteString encodedRules) {
+    if (!encodedRules.equals(overridingRulesBySwitch.getOrDefault(switchIndex, ByteString.EMPTY))) {
+      overridingRulesBySwitch.put(switchIndex, encodedRules);
+      markDirty(switchIndex);
+    }
+  }
+
+  @Override
   public void onVerified(int switchIndex, long requestNanos) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned == null || !owned.reachable) {
@@ -180,6 +192,7 @@ public final class FeedPublisher implements SwitchObserver {
 
   @Override
   public void onReleased(int switchIndex) {
+    overridingRulesBySwitch.remove(switchIndex);
     OwnedSwitch owned = switches.remove(switchIndex);
     if (owned != null) {
       owned.excluded = true;
@@ -348,7 +361,9 @@ public final class FeedPublisher implements SwitchObserver {
   private void publishDetails(OwnedSwitch owned) {
     SwitchReport.Builder report =
         owned.createDetailsReport(
-            table.getInventory(), conditionsBySwitch.getOrDefault(owned.index, Map.of()));
+            table.getInventory(),
+            conditionsBySwitch.getOrDefault(owned.index, Map.of()),
+            overridingRulesBySwitch.getOrDefault(owned.index, ByteString.EMPTY));
     if (report != null) {
       store.publishReport(report);
       changeListener.run();

@@ -130,7 +130,7 @@ final class OwnedSwitch {
 
   /** Returns null if the details equal those of the previous call in this epoch. */
   SwitchReport.@Nullable Builder createDetailsReport(
-      Inventory inventory, Map<SwitchCondition, String> conditions) {
+      Inventory inventory, Map<SwitchCondition, String> conditions, ByteString overridingRules) {
     Int2ObjectMap<SwitchPort> ports = new Int2ObjectOpenHashMap<>(portsByNumber);
     if (index < inventory.getSwitchCount()) {
       for (int link : inventory.getOutgoingLinks(index)) {
@@ -139,7 +139,10 @@ final class OwnedSwitch {
             (number, port) -> new SwitchPort(number, PortState.UNKNOWN, port.speedMbps()));
       }
     }
-    SwitchReport.Details details = SwitchDetails.encode(ports.values(), conditions);
+    SwitchReport.Details details =
+        SwitchDetails.encode(ports.values(), conditions).toBuilder()
+            .setOverridingRules(overridingRules)
+            .build();
     if (Objects.equals(details, reportedDetails)) {
       return null;
     }

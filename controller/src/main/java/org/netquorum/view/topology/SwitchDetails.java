@@ -1,6 +1,7 @@
 package org.netquorum.view.topology;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +22,8 @@ import org.netquorum.view.wire.SwitchReport.PortRange;
  * storm of link events does not repeat them. Immutable.
  */
 public final class SwitchDetails {
-  static final SwitchDetails EMPTY = new SwitchDetails(new PortRange[0], Map.of());
+  static final SwitchDetails EMPTY =
+      new SwitchDetails(new PortRange[0], Map.of(), ByteString.EMPTY);
 
   private static final List<PortState> PORT_STATES = List.of(PortState.values());
   private static final List<SwitchCondition> CONDITIONS = List.of(SwitchCondition.values());
@@ -30,8 +32,11 @@ public final class SwitchDetails {
 
   private final PortRange[] portRanges;
   private final Map<SwitchCondition, String> conditions;
+  private final ByteString overridingRules;
 
-  private SwitchDetails(PortRange[] portRanges, Map<SwitchCondition, String> conditions) {
+  private SwitchDetails(
+      PortRange[] portRanges, Map<SwitchCondition, String> conditions, ByteString overridingRules) {
+    this.overridingRules = overridingRules;
     this.portRanges = portRanges;
     this.conditions = Maps.immutableEnumMap(conditions);
   }
@@ -66,7 +71,10 @@ public final class SwitchDetails {
       checkIndex("conditions", condition.getKey(), CONDITIONS.size());
       conditions.put(CONDITIONS.get(condition.getKey()), condition.getValue());
     }
-    return new SwitchDetails(message.getPortRangesList().toArray(PortRange[]::new), conditions);
+    return new SwitchDetails(
+        message.getPortRangesList().toArray(PortRange[]::new),
+        conditions,
+        message.getOverridingRules());
   }
 
   /** Returns {@code UNKNOWN} for a port whose state is in the owner's link report. */
@@ -82,11 +90,16 @@ public final class SwitchDetails {
     return conditions;
   }
 
+  ByteString getOverridingRules() {
+    return overridingRules;
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SwitchDetails details
         && Arrays.equals(portRanges, details.portRanges)
-        && conditions.equals(details.conditions);
+        && conditions.equals(details.conditions)
+        && overridingRules.equals(details.overridingRules);
   }
 
   @Override

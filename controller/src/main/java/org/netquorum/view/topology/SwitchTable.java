@@ -2,6 +2,7 @@ package org.netquorum.view.topology;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,6 +60,11 @@ public final class SwitchTable implements SwitchStateTable {
   @Override
   public Map<SwitchCondition, String> getConditions(int switchIndex) {
     return getEntry(switchIndex).details().getConditions();
+  }
+
+  @Override
+  public ByteString getOverridingRules(int switchIndex) {
+    return getEntry(switchIndex).details().getOverridingRules();
   }
 
   @Override

@@ -42,6 +42,8 @@ import org.projectfloodlight.openflow.protocol.OFMeterConfigStatsRequest;
 import org.projectfloodlight.openflow.protocol.OFMeterFlags;
 import org.projectfloodlight.openflow.protocol.OFMeterMod;
 import org.projectfloodlight.openflow.protocol.OFMeterModCommand;
+import org.projectfloodlight.openflow.protocol.OFPacketInReason;
+import org.projectfloodlight.openflow.protocol.OFPacketOut;
 import org.projectfloodlight.openflow.protocol.OFPortConfig;
 import org.projectfloodlight.openflow.protocol.OFPortDesc;
 import org.projectfloodlight.openflow.protocol.OFPortDescStatsRequest;
@@ -62,12 +64,14 @@ import org.projectfloodlight.openflow.types.DatapathId;
 import org.projectfloodlight.openflow.types.EthType;
 import org.projectfloodlight.openflow.types.IPv4Address;
 import org.projectfloodlight.openflow.types.IPv4AddressWithMask;
+import org.projectfloodlight.openflow.types.IpProtocol;
 import org.projectfloodlight.openflow.types.MacAddress;
 import org.projectfloodlight.openflow.types.OFAuxId;
 import org.projectfloodlight.openflow.types.OFGroup;
 import org.projectfloodlight.openflow.types.OFPort;
 import org.projectfloodlight.openflow.types.OFVlanVidMatch;
 import org.projectfloodlight.openflow.types.TableId;
+import org.projectfloodlight.openflow.types.TransportPort;
 import org.projectfloodlight.openflow.types.U32;
 import org.projectfloodlight.openflow.types.U64;
 
@@ -291,11 +295,77 @@ class CodecTest {
   }
 
   @Test
+  void ruleOfAnotherWriterIsWrittenAsItWasListed() throws Exception {
+    Match match =
+        matchIpv4()
+            .setExact(MatchField.IP_PROTO, IpProtocol.TCP)
+            .setMasked(MatchField.IPV4_DST, IPv4AddressWithMask.of("10.0.3.0/255.0.255.0"))
+            .setMasked(MatchField.ETH_DST, MacAddress.of(1L << 40), MacAddress.of(1L << 40))
+            .setExact(MatchField.VLAN_VID, OFVlanVidMatch.UNTAGGED)
+            .setExact(MatchField.TCP_DST, TransportPort.of(80))
+            .build();
+    List<OFInstruction> instructions =
+        List.of(
+            applyActions(
+                FACTORY.actions().setField(FACTORY.oxms().ethSrc(MacAddress.of(5))),
+                FACTORY.actions().group(OFGroup.of(3)),
+                FACTORY.actions().output(OFPort.CONTROLLER, 64)),
+            FACTORY.instructions().clearActions(),
+            FACTORY.instructions().writeMetadata(U64.of(1), U64.of(3)),
+            FACTORY.instructions().gotoTable(TableId.of(200)));
+    OFFlowStatsEntry.Builder entry =
+        listRule(EGRESS)
+            .setCookie(U64.of(-2))
+            .setTableId(TableId.of(9))
+            .setPriority(65_535)
+            .setIdleTimeout(3)
+            .setHardTimeout(65_535)
+            .setFlags(Set.of(OFFlowModFlags.NO_PKT_COUNTS))
+            .setMatch(match)
+            .setInstructions(instructions);
+    assertEquals(
+        FACTORY
+            .buildFlowAdd()
+            .setXid(5)
+            .setCookie(U64.of(-2))
+            .setTableId(TableId.of(9))
+            .setPriority(65_535)
+            .setIdleTimeout(3)
+            .setHardTimeout(65_535)
+            .setFlags(entry.getFlags())
+            .setMatch(match)
+            .setInstructions(instructions)
+            .build(),
+        encode(new ControllerMessage.AddRule(decodeRules(entry).rules().getFirst())));
+  }
+
+  @Test
+  void packetsAreSentThroughOnePortAndReceivedOnlyFromOurRules() throws Exception {
+    byte[] frame = {1, 2, 3};
+    var sent = (OFPacketOut) encode(new ControllerMessage.PacketOut(4, frame));
+    assertEquals(OFPort.CONTROLLER, sent.getInPort());
+    assertEquals(List.of(FACTORY.actions().output(OFPort.of(4), 0)), sent.getActions());
+    assertArrayEquals(frame, sent.getData());
+    var packetIn =
+        FACTORY
+            .buildPacketIn()
+            .setReason(OFPacketInReason.ACTION)
+            .setTotalLen(1500)
+            .setData(frame)
+            .setMatch(FACTORY.buildMatch().setExact(MatchField.IN_PORT, OFPort.of(4)).build());
+    assertEquals(SwitchMessage.Signal.OTHER, decode(packetIn.build()));
+    var received = (SwitchMessage.PacketIn) decode(packetIn.setCookie(COOKIE).build());
+    assertEquals(List.of(4, 1500), List.of(received.inPort(), received.totalLength()));
+    assertArrayEquals(frame, received.data());
+  }
+
+  @Test
   void removalIsDecodedOnlyForOurCookie() throws Exception {
     OFFlowRemoved.Builder removed =
         FACTORY
             .buildFlowRemoved()
             .setReason(OFFlowRemovedReason.DELETE)
+            .setTableId(TableId.ZERO)
             .setPriority(40_000)
             .setMatch(listRule(EGRESS).getMatch());
     assertEquals(SwitchMessage.Signal.OTHER, decode(removed.build()));

@@ -1,0 +1,182 @@
+package org.netquorum.southbound.foreign;
+
+import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.MoveForeignRulesResponse;
+import org.netquorum.api.Reason;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteForeignRule;
+import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.rules.ForeignRuleAudit;
+import org.netquorum.southbound.rules.RuleTable;
+import org.netquorum.southbound.session.SwitchSession;
+
+/**
+ * Executes one {@link MovePlan} on a fenced connection. It keeps no state elsewhere: every prefix
+ * of a plan forwards correctly, and the next move completes it.
+ */
+public final class RuleMove {
+  private static final int BATCH_RULE_COUNT = 256;
+  private static final int MAX_FOREIGN_RULE_COUNT = 100_000;
+  private static final int MAX_LISTED_OBSTACLE_COUNT = 5;
+  private static final long STATIC_RULE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final Scheduler scheduler;
+  private final SwitchSession session;
+  private final RuleTable table;
+  private final ForeignRuleAudit audit;
+  private final boolean isDryRun;
+  private final List<FlowRule> listedRules = new ArrayList<>();
+  private final IntSet commandXids = new IntOpenHashSet();
+  private final CompletableFuture<MoveForeignRulesResponse> result = new CompletableFuture<>();
+  private boolean hasStaticRules;
+
+  public RuleMove(
+      Scheduler scheduler,
+      SwitchSession session,
+      RuleTable table,
+      ForeignRuleAudit audit,
+      boolean isDryRun) {
+    this.scheduler = scheduler;
+    this.session = session;
+    this.table = table;
+    this.audit = audit;
+    this.isDryRun = isDryRun;
+  }
+
+  /** The result completes on the switch thread, and lacks the switch's id. */
+  public CompletableFuture<MoveForeignRulesResponse> start() {
+    session.sendRequest(Request.RULES, this::onListingPart);
+    return result;
+  }
+
+  /** Ends the move if {@code error} answers one of its commands. */
+  public void onError(int xid, SwitchMessage.ErrorReply error) {
+    if (commandXids.contains(xid)) {
+      interrupt("the switch refused a rule with " + error);
+    }
+  }
+
+  /** Sends no further command. */
+  public void interrupt(String cause) {
+    fail(
+        Reason.OUTCOME_UNKNOWN,
+        "the move is incomplete, since " + cause + "; all rules still forward, so repeat the move");
+  }
+
+  private void onListingPart(SwitchMessage message) {
+    if (result.isDone()) {
+      return;
+    }
+    if (!(message instanceof SwitchMessage.Rules part)) {
+      fail(Reason.OVERLOADED, "the switch answered the request for its rules with " + message);
+      return;
+    }
+    part.rules().stream()
+        .filter(rule -> !rule.isOwn() || rule.createdRevision() == 0)
+        .forEach(listedRules::add);
+    if (listedRules.size() > MAX_FOREIGN_RULE_COUNT) {
+      fail(
+          Reason.INVALID_ARGUMENT,
+          "the switch has more than " + MAX_FOREIGN_RULE_COUNT + " rules of other writers");
+    } else if (part.last()) {
+      executePlan(MovePlan.create(session.getPipeline(), listedRules, audit::isLinkPort));
+    }
+  }
+
+  private void executePlan(MovePlan plan) {
+    List<String> obstacles = plan.obstacles();
+    if (!obstacles.isEmpty()) {
+      int listedCount = Math.min(obstacles.size(), MAX_LISTED_OBSTACLE_COUNT);
+      fail(
+          Reason.INVALID_ARGUMENT,
+          "no rule was moved: "
+              + String.join("; ", obstacles.subList(0, listedCount))
+              + (obstacles.size() > listedCount
+                  ? "; and " + (obstacles.size() - listedCount) + " more"
+                  : ""));
+    } else if (isDryRun || plan.originals().isEmpty()) {
+      audit.setListedRules(listedRules);
+      complete(plan);
+    } else {
+      addRules(plan.copies(), () -> addRules(plan.entryRules(), () -> writeStaticRules(plan)));
+    }
+  }
+
+  private void writeStaticRules(MovePlan plan) {
+    audit.setListedRules(plan.applyAdditions(listedRules));
+    scheduler.schedule(
+        STATIC_RULE_TIMEOUT_NANOS,
+        () -> {
+          if (!hasStaticRules) {
+            interrupt("the switch has not accepted the handoff rule");
+          }
+        });
+    table.runAfterStaticRules(() -> {
+      hasStaticRules = true;
+      sendBatches(
+          splitRules(plan.originals()),
+          /* isDeletion= */ true,
+          () -> {
+            audit.setListedRules(plan.applyMove(listedRules));
+            complete(plan);
+          });
+    });
+  }
+
+  private void addRules(List<FlowRule> rules, Runnable nextStep) {
+    sendBatches(splitRules(rules), /* isDeletion= */ false, nextStep);
+  }
+
+  private static Iterator<List<FlowRule>> splitRules(List<FlowRule> rules) {
+    return Lists.partition(rules, BATCH_RULE_COUNT).iterator();
+  }
+
+  private void sendBatches(
+      Iterator<List<FlowRule>> batches, boolean isDeletion, Runnable nextStep) {
+    if (result.isDone()) {
+      return;
+    }
+    if (!batches.hasNext()) {
+      nextStep.run();
+      return;
+    }
+    commandXids.clear();
+    List<FlowRule> batch = batches.next();
+    int priority = batch.getFirst().priority();
+    for (FlowRule rule : batch) {
+      // A switch may reorder the commands between two barriers.
+      if (isDeletion && rule.priority() != priority) {
+        session.sendRequest(Request.BARRIER, _ -> {});
+        priority = rule.priority();
+      }
+      ControllerMessage command =
+          isDeletion ? new DeleteForeignRule(rule.getKey(), rule.cookie()) : new AddRule(rule);
+      commandXids.add(session.send(command));
+    }
+    session.sendRequest(Request.BARRIER, _ -> sendBatches(batches, isDeletion, nextStep));
+  }
+
+  private void complete(MovePlan plan) {
+    result.complete(
+        MoveForeignRulesResponse.newBuilder()
+            .setHandoffTable(session.getPipeline().handoffTable())
+            .setRuleCount(plan.originals().size())
+            .build());
+  }
+
+  private void fail(Reason reason, String message) {
+    result.completeExceptionally(new ApiException(reason, message));
+  }
+}

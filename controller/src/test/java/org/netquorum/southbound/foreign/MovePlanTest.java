@@ -1,0 +1,187 @@
+package org.netquorum.southbound.foreign;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.southbound.openflow.TestRules.PIPELINE;
+import static org.netquorum.southbound.openflow.TestRules.createForeignRule;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.southbound.openflow.Action;
+import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Instruction;
+import org.netquorum.southbound.openflow.Pipeline;
+
+class MovePlanTest {
+  private static final int LINK_PORT = 1;
+  private static final long DROPPED = -1;
+  private static final FlowRule DEFAULT_RULE = createForeignRule(0, 5, 0, FlowMatch.ANY);
+
+  private static MovePlan createPlan(Pipeline pipeline, FlowRule... rules) {
+    return MovePlan.create(pipeline, List.of(rules), port -> port == LINK_PORT);
+  }
+
+  private static void assertRefused(String expected, FlowRule... rules) {
+    List<String> obstacles = createPlan(PIPELINE, rules).obstacles();
+    assertTrue(
+        obstacles.size() == 1 && obstacles.getFirst().contains(expected), obstacles::toString);
+  }
+
+  /** Returns the cookies of all rules that a switch may choose for {@code packet}. */
+  private static Set<Long> findOutcomes(List<FlowRule> rules, int table, FlowMatch packet) {
+    List<FlowRule> matching =
+        rules.stream()
+            .filter(rule -> rule.table() == table && rule.match().overlaps(packet))
+            .toList();
+    int priority = matching.stream().mapToInt(FlowRule::priority).max().orElse(-1);
+    return matching.isEmpty()
+        ? Set.of(DROPPED)
+        : matching.stream()
+            .filter(rule -> rule.priority() == priority)
+            .flatMap(rule -> followRule(rules, rule, packet).stream())
+            .collect(Collectors.toSet());
+  }
+
+  private static Set<Long> followRule(List<FlowRule> rules, FlowRule rule, FlowMatch packet) {
+    if (rule.isDropRule()) {
+      return Set.of(DROPPED);
+    }
+    return rule.instructions().getFirst() instanceof Instruction.GotoTable(int table)
+        ? findOutcomes(rules, table, packet)
+        : Set.of(rule.cookie());
+  }
+
+  /** MPLS rules outrank all others, as release 0.3.0 required. */
+  private static List<FlowRule> drawRules(Random random) {
+    List<Integer> priorities = new ArrayList<>(IntStream.range(0, 8).boxed().toList());
+    Collections.shuffle(priorities, random);
+    List<FlowRule> rules = new ArrayList<>();
+    for (int priority : priorities.subList(0, 1 + random.nextInt(7))) {
+      FlowRule rule =
+          switch (random.nextInt(3)) {
+            case 0 ->
+                createForeignRule(
+                    0, priority, priority, FlowMatch.ANY.withInPort(random.nextInt(4)));
+            case 1 ->
+                createForeignRule(
+                    0,
+                    priority,
+                    priority,
+                    new FlowMatch(random.nextInt(4), 0, random.nextInt(3), 0, 0, 0, 0));
+            default ->
+                createForeignRule(
+                    0,
+                    100 + priority,
+                    priority,
+                    FlowMatch.ofLabel(2 + random.nextInt(2), 16).withEthType(0x8847));
+          };
+      rules.add(random.nextInt(4) == 0 ? rule.withInstructions(List.of()) : rule);
+    }
+    return rules;
+  }
+
+  @Test
+  void everyPacketKeepsItsRuleAfterEachStepAlsoUnderANewOwner() {
+    for (int seed = 0; seed < 1000; seed++) {
+      List<FlowRule> rules = drawRules(new Random(seed));
+      List<FlowRule> foreignRules = List.copyOf(rules);
+      Map<FlowMatch, Set<Long>> expected = new HashMap<>();
+      for (int port = 1; port <= 3; port++) {
+        for (int value = 1; value <= 2; value++) {
+          FlowMatch ipv4 = new FlowMatch(port, 0, value, 0, 0, 0, 0);
+          expected.put(ipv4, findOutcomes(rules, 0, ipv4));
+          FlowMatch mpls = FlowMatch.ofLabel(port, 15 + value);
+          expected.put(
+              mpls,
+              findOutcomes(rules.stream().filter(rule -> rule.match().isMpls()).toList(), 0, mpls));
+        }
+      }
+      String context = "seed " + seed;
+      Runnable checkPackets =
+          () ->
+              expected.forEach((packet, outcomes) ->
+                  assertEquals(outcomes, findOutcomes(rules, 0, packet), context));
+      Runnable reconcile =
+          () -> {
+            List<FlowRule> staticRules = new ForeignRules(PIPELINE, rules).createTableRules();
+            rules.removeIf(FlowRule::isOwn);
+            rules.addAll(staticRules);
+            checkPackets.run();
+          };
+      reconcile.run();
+      MovePlan plan = createPlan(PIPELINE, rules.toArray(FlowRule[]::new));
+      assertEquals(List.of(), plan.obstacles());
+      for (List<FlowRule> additions : List.of(plan.copies(), plan.entryRules())) {
+        for (FlowRule rule : additions) {
+          rules.add(rule);
+          checkPackets.run();
+          reconcile.run();
+          assertEquals(List.of(), createPlan(PIPELINE, rules.toArray(FlowRule[]::new)).obstacles());
+        }
+      }
+      for (FlowRule rule : plan.originals()) {
+        rules.remove(rule);
+        checkPackets.run();
+        reconcile.run();
+      }
+      assertEquals(
+          foreignRules.size(), new ForeignRules(PIPELINE, rules).listHandoffTable().size());
+      assertEquals(List.of(), createPlan(PIPELINE, rules.toArray(FlowRule[]::new)).originals());
+    }
+  }
+
+  @Test
+  void ruleWhoseBehaviorCannotBePreservedIsNamed() {
+    assertRefused("private table", createForeignRule(99, 5, 0, FlowMatch.ANY));
+    assertRefused("in_port", createForeignRule(0, 5, 0, FlowMatch.ANY_MPLS));
+    assertRefused("in_port", createForeignRule(0, 5, 0, FlowMatch.ofLabel(LINK_PORT, 16)));
+    assertRefused("timeout", new FlowRule(0, 5, FlowMatch.ANY, 0, List.of(), 0, 9, 0));
+    assertRefused(
+        "would lose packets to the rule with table 100, priority 5, cookie 0x7",
+        DEFAULT_RULE,
+        createForeignRule(100, 5, 7, FlowMatch.ANY.withInPort(3)));
+    Action resubmit = new Action.Opaque(ByteString.fromHex("ffff0010000023200001000400000000"));
+    assertRefused(
+        "extension action",
+        DEFAULT_RULE.withInstructions(List.of(new Instruction.ApplyActions(resubmit))));
+  }
+
+  @Test
+  void gotoToALowerTableNeedsOpenVSwitch() {
+    FlowRule rule = DEFAULT_RULE.withInstructions(List.of(new Instruction.GotoTable(1)));
+    assertRefused("continues in table 1", rule);
+    Pipeline openVSwitch = new Pipeline(Dialect.OPEN_VSWITCH, 100);
+    assertEquals(List.of(), createPlan(openVSwitch, rule).obstacles());
+    for (int table : List.of(99, 100)) {
+      FlowRule other = rule.withInstructions(List.of(new Instruction.GotoTable(table)));
+      assertFalse(createPlan(openVSwitch, other).obstacles().isEmpty());
+    }
+    FlowRule higher = rule.withInstructions(List.of(new Instruction.GotoTable(101)));
+    assertEquals(
+        higher.instructions(), createPlan(PIPELINE, higher).copies().getFirst().instructions());
+  }
+
+  @Test
+  void rulesBeyondTheLimitOfAReportCountAsMatchingEveryPacket() {
+    List<FlowRule> rules = new ArrayList<>();
+    for (int port = 1; port <= OverridingRules.MAX_KEY_COUNT; port++) {
+      rules.add(createForeignRule(0, 50_000, 0, FlowMatch.ANY.withInPort(port)));
+    }
+    FlowMatch match = FlowMatch.ofLabel(9999, 16);
+    assertFalse(OverridingRules.overridesMatch(OverridingRules.encodeRules(rules), match));
+    rules.add(createForeignRule(0, 40_000, 0, FlowMatch.ANY.withInPort(9999)));
+    assertTrue(OverridingRules.overridesMatch(OverridingRules.encodeRules(rules), match));
+  }
+}

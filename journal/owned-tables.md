@@ -1,0 +1,47 @@
+# Owned tables and the handoff table
+
+## Problem
+
+Until 0.3.0, netquorum shared table 0 and the meter ids with other writers, and guessed from each listing what they meant. Six known issues came from that:
+
+| Issue | Guess that failed |
+|---|---|
+| SECURITY-23 | The drop rule for unknown labels existed only after a listing had shown a wildcard rule, and moved below any foreign MPLS rule |
+| WRONG-63 | A new foreign MPLS rule worked only after the drop rule had moved, which needs a listing and a free entry |
+| OUTAGE-65 | The drop rule was no booked entry, and competed with restorations |
+| MINOR-18, MINOR-30 | A meter was ours if its burst matched a setting that the log had recorded |
+| MINOR-35 | Nothing noticed the end of a foreign rule outside table 0 |
+
+A rule was also one label and one port, so nothing else could be written, and a foreign rule could be neither copied nor compared.
+
+## Decisions
+
+**Reservation rules stay where they were.** Per-hop rules remain a kind of path, so their bytes are those of 0.3.0. The upgrade adds static rules, and changes no rule that carries traffic.
+
+**One drop rule for all MPLS**, at 39900.
+
+| Option | Entries | Result |
+|---|---|---|
+| One drop rule per link port | One per link, changing with the inventory | A released binding label still reaches `NORMAL`, and is flooded to a neighbor that has the same label |
+| A masked match on the labels from 2^19 | 1 | `mpls_label` is not maskable in OpenFlow 1.3 or Open vSwitch |
+| A second handoff table for MPLS | 1, plus one per link | One `mpls,actions=NORMAL` there reopens SECURITY-23 |
+| Drop all MPLS; the inventory declares foreign ports | 1, plus one per declared port | Sound, but a new attribute, and a log write before another writer's rule works |
+| Drop all MPLS; the other writer adds an entry rule that names its port | 1 | Chosen. The rule works at once, whatever the controllers do, and is its writer's table entry |
+
+**The drop rule never moves down.** An upgraded switch may have working MPLS rules below 39900, which must keep working. So the first drop rule goes below them, as in 0.3.0. My first version recomputed that at each listing.
+That kept SECURITY-23: any later `priority=1,mpls` rule lowered the drop rule. Now the listed drop rule is a lower bound, and a later rule below it never gets a packet, and is reported.
+
+**The handoff rule matches `metadata=0/0x4e51`**, which is true of every packet in table 0. With an empty match at priority 0 it has the key of `priority=0,actions=NORMAL`, and would overwrite such a rule that a boot script adds between our listing and our write.
+`OFPFF_CHECK_OVERLAP` is no guard, as far as I know Open vSwitch: it replaces an identical key without the check. I did not test that. The cost of the distinct key is that both rules exist for up to 5 s, during which the switch picks either.
+
+**The handoff table is 100, not 1.** Foreign pipelines use the low tables. Packets that table 0 used to drop would have entered their table 1, past their filters. The private tables are the 8 below it, so one setting places both.
+A high table makes `goto_table:1` impossible after a move. Refusing those rules would exclude every foreign pipeline with several tables, so on Open vSwitch the copy uses `resubmit(,1)`.
+
+**The move keeps no state.** It copies, adds the entry rules and the handoff rule, and deletes the originals from the lowest priority up. Deleting from the top would let a low `NORMAL` take the packets of a deleted filter.
+The static rules are a function of the listing that ignores an original once its copy exists, so a new owner continues to forward correctly after any prefix, and repeating the command completes it.
+
+**Faults are computed by the reader.** The owner publishes the keys of the foreign rules that outrank a classifier, and each controller compares a reservation with them when it is read.
+Publishing the affected reservations instead would grow with the reservations, and lag behind new ones. The old audit's 100,000 comparisons per switch and period are gone.
+
+**Meters are owned by id.** The exception is a meter that a listed foreign rule uses, since deleting it deletes that rule. Rule counts now cover all tables, so the owner sees such a rule come and go within 5 s.
+This gives up two things that 0.3.0 did: it kept unused foreign meters in the range, and it read a meter's rule count before each change, which cost a round trip per resize and release. Both are upgrade steps.
