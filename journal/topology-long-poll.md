@@ -23,3 +23,6 @@ A replica that is behind the session would then look changed, so each poll first
 
 **Java.** The automatic session runs one read at a time and is shared by all scopes, so a poll in it would block other reads and compare against another scope's reply.
 The client drops the wait from a request without its own token.
+
+**A mistake.** `SessionGate` bounds the wait for a lost position per token text. With the hash in that text, sessions with equal positions no longer shared one wait.
+`SessionSimulationTest` noticed it, because its seeded bug took another course. The gate now keys on the token without the hash.

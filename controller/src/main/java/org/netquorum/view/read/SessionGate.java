@@ -49,7 +49,7 @@ public final class SessionGate {
     }
     long firstWaitTick =
         firstWaitTicks.computeIfAbsent(
-            Hashing.sha256().hashUnencodedChars(token.encode()), _ -> clock.getTick());
+            Hashing.sha256().hashUnencodedChars(token.encodeRequirements()), _ -> clock.getTick());
     if (firstWaitTicks.size() > MAX_UNSATISFIED_TOKEN_COUNT) {
       firstWaitTicks.pollFirstEntry();
     }

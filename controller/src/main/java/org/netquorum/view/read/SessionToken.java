@@ -60,12 +60,21 @@ public final class SessionToken {
   }
 
   String encode() {
+    return encode(topologyDigest);
+  }
+
+  /** Omits the digest, so that tokens that need the same state of a replica have the same text. */
+  String encodeRequirements() {
+    return encode(0);
+  }
+
+  private String encode(long digest) {
     Session.Builder session =
         Session.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setClusterHash(clusterHash)
             .setInventoryRevision(inventoryRevision)
-            .setTopologyDigest(topologyDigest);
+            .setTopologyDigest(digest);
     positionsByStream.values().forEach(session::addPositions);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(session.build().toByteArray());
   }
