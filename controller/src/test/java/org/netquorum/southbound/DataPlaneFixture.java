@@ -25,6 +25,9 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.BlockWriter;
+import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.StoredSwitchAttributes;
 
 /**
  * Three controllers, a full mesh of five switches and the committed log, in virtual time. Port
@@ -184,6 +187,14 @@ public final class DataPlaneFixture {
     if (!messageLoss.getAsBoolean()) {
       learnedLimits.put(Map.entry(switchIndex, kind), limit);
     }
+  }
+
+  /** Commits the complete attributes of one switch. */
+  void commitAttributes(StoredSwitchAttributes.Builder attributes) {
+    var change = InventoryChange.newBuilder().addSwitchAttributes(attributes).build();
+    log.add(controller ->
+        controller.applyInventory(
+            InventoryChanges.previewChange(controller.getInventory(), change)));
   }
 
   void commitInventory() {

@@ -5,9 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.wire.StoredSwitchAttributes;
 
 /** A confirmation follows its rule change by the lag of the flow cache, in virtual time. */
 class FlowCacheLagTest {
@@ -24,10 +28,7 @@ class FlowCacheLagTest {
   }
 
   private void assertConfirmedAfterLag() {
-    fixture.events.runFor(LAG_MILLIS - WRITE_MILLIS);
-    assertFalse(isConfirmed());
-    fixture.events.runFor(2 * WRITE_MILLIS);
-    assertTrue(isConfirmed());
+    assertConfirmedAfter(LAG_MILLIS);
   }
 
   @Test
@@ -56,6 +57,50 @@ class FlowCacheLagTest {
     fixture.resize(slot, 20);
     fixture.events.runFor(WRITE_MILLIS);
     assertTrue(isConfirmed());
+  }
+
+  private void commitLag(int switchIndex, int lagMillis) {
+    fixture.commitAttributes(
+        StoredSwitchAttributes.newBuilder()
+            .setSwitchIndex(switchIndex)
+            .setFlowCacheLagMs(lagMillis));
+  }
+
+  private void assertConfirmedAfter(int millis) {
+    fixture.events.runFor(millis - WRITE_MILLIS);
+    assertFalse(isConfirmed());
+    fixture.events.runFor(2 * WRITE_MILLIS);
+    assertTrue(isConfirmed());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 2000})
+  void lagOfTheIngressSwitchReplacesThatOfTheClusterForEveryOwner(int lagMillis) {
+    fixture.events.runFor(1000);
+    commitLag(0, lagMillis);
+    commitLag(1, 3000);
+    for (int ownerId = 1; ownerId <= DataPlaneFixture.CONTROLLER_COUNT; ownerId++) {
+      fixture.assignOwner(0, ownerId);
+      fixture.events.runFor(5000);
+      fixture.reroute(slot, 100, 0, ownerId + 1, 1);
+      assertConfirmedAfter(lagMillis + WRITE_MILLIS / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 400", "2000, 2000"})
+  void waitThatHasBegunFollowsARaisedLagButNoLoweredOne(int lagMillis, int expectedMillis) {
+    fixture.events.runFor(100);
+    commitLag(0, lagMillis);
+    assertConfirmedAfter(expectedMillis - 100 + WRITE_MILLIS / 2);
+  }
+
+  @Test
+  void laterChangeIsNotConfirmedBeforeAnEarlierOneWhoseLagWasLonger() {
+    fixture.events.runFor(100);
+    commitLag(0, 0);
+    fixture.resize(slot, 50);
+    assertConfirmedAfter(LAG_MILLIS - 100 + WRITE_MILLIS / 2);
   }
 
   @Test

@@ -31,8 +31,8 @@ public record WriteContext(
     InstallTracker installs,
     Supplier<FlowCacheLag> flowCacheLagSupplier,
     ReservationCounters counters) {
-  FlowCacheLag flowCacheLag() {
-    return flowCacheLagSupplier.get();
+  FlowCacheLag getFlowCacheLag(int switchIndex) {
+    return flowCacheLagSupplier.get().forSwitch(state.getInventory(), switchIndex);
   }
 
   boolean isUnreachable(int switchIndex) {

@@ -84,7 +84,7 @@ final class WritePermit {
    */
   void startInstallation(ReservationRecord record) {
     unconfirmedRecord = record;
-    flowCacheDelayNanos = context.flowCacheLag().getDelayNanos(record);
+    flowCacheDelayNanos = context.getFlowCacheLag(record.demand().source()).getDelayNanos(record);
     if (context.isUnreachable(record.demand().source())) {
       suspendSlot();
     } else {

@@ -90,7 +90,7 @@ final class IngressEntry extends RuleEntry {
     if (table.isAttached() && (previous == null || previous.getCurrentPath() == null)) {
       waitSequence = table.getOverlapGuard().allocateSequence();
     }
-    getContext().visibility().notifyWhenVisible(record.modifiedIndex(), this::enqueue);
+    getContext().visibility().notifyWhenVisible(record.modifiedIndex(), this);
   }
 
   void removeRecord(ReservationRecord record) {
@@ -106,10 +106,6 @@ final class IngressEntry extends RuleEntry {
       index--;
     }
     return index;
-  }
-
-  void enqueue() {
-    table.enqueue(this);
   }
 
   @Override
@@ -221,7 +217,7 @@ final class IngressEntry extends RuleEntry {
       return HopStatus.PENDING;
     }
     boolean isPathInUse = installedRule != null && installedRule.outLabel() == path.labels()[0];
-    return getContext().hopConfirmations().awaitHops(record, path, isPathInUse, this::enqueue);
+    return getContext().hopConfirmations().awaitHops(record, path, isPathInUse, this);
   }
 
   private Overlaps collectOverlaps() {
@@ -255,7 +251,7 @@ final class IngressEntry extends RuleEntry {
             context.meterBurst().computeKilobits(actualKbps),
             meter.rateKbps());
     if (delayNanos > 0) {
-      context.scheduler().schedule(delayNanos, this::enqueue);
+      context.scheduler().schedule(delayNanos, this);
     }
     return delayNanos > 0;
   }
@@ -300,7 +296,7 @@ final class IngressEntry extends RuleEntry {
 
   void onNarrowerMatchChanged() {
     isStopRefused = false;
-    enqueue();
+    table.enqueue(this);
   }
 
   private void reportIfRuleMissing(IngressState state) {

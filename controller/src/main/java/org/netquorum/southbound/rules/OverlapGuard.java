@@ -37,7 +37,7 @@ final class OverlapGuard {
     refused.setContained(entry, coverage == Coverage.REFUSED);
     if (previous == Coverage.UNRESERVED) {
       // They may have omitted their drop rules for lack of a wider match.
-      missing.findNarrower(entry.getMatch()).forEach(IngressEntry::enqueue);
+      missing.findNarrower(entry.getMatch()).forEach(IngressEntry::run);
     }
     if (coverage != Coverage.MISSING) {
       findWider(entry.getMatch()).forEach(IngressEntry::onNarrowerMatchChanged);

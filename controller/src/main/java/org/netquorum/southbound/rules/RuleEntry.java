@@ -20,7 +20,7 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * <p>A rule that must move to another table or priority is added there first, which supersedes the
  * old one. That is deleted before any other step.
  */
-abstract class RuleEntry extends TableEntry {
+abstract class RuleEntry extends TableEntry implements Runnable {
   final RuleTable table;
   private @Nullable FlowRule supersededRule;
   private int spareMeterId;
@@ -48,6 +48,12 @@ abstract class RuleEntry extends TableEntry {
 
   /** Removes this entry from its table. It is unclaimed, and the switch holds nothing of it. */
   abstract void remove();
+
+  /** Enqueues this entry, since something for which it waited has changed. */
+  @Override
+  public final void run() {
+    table.enqueue(this);
+  }
 
   boolean hasInstalledRule() {
     return getInstalledRule() != null;

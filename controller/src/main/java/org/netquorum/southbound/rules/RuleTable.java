@@ -164,9 +164,9 @@ public final class RuleTable {
    * table is detached first.
    */
   public void runAfterStaticRules(Runnable task) {
-    if (attachment != null) {
-      checkGraphRevision();
-      getStaticRules().runAfterRules(task);
+    checkGraphRevision();
+    if (attachment != null && getStaticRules().awaitRules(task)) {
+      task.run();
     }
   }
 

@@ -11,8 +11,7 @@ import org.netquorum.southbound.openflow.FlowRule;
 final class StaticRuleSet {
   private final RuleTable table;
   private final Set<FixedEntry> missingEntries = new HashSet<>(0);
-  private final Set<TableEntry> waitingEntries = new LinkedHashSet<>(0);
-  private final List<Runnable> waitingTasks = new ArrayList<>(0);
+  private final Set<Runnable> waitingTasks = new LinkedHashSet<>(0);
   private List<FixedEntry> entries = List.of();
 
   StaticRuleSet(RuleTable table) {
@@ -42,30 +41,21 @@ final class StaticRuleSet {
 
   void onEntryConverged(FixedEntry entry) {
     if (missingEntries.remove(entry) && missingEntries.isEmpty()) {
-      waitingEntries.forEach(table::enqueue);
-      waitingEntries.clear();
-      waitingTasks.forEach(table.getContext().scheduler()::execute);
+      List<Runnable> tasks = List.copyOf(waitingTasks);
       waitingTasks.clear();
+      tasks.forEach(Runnable::run);
     }
   }
 
-  /** Returns whether the switch holds all rules; if not, enqueues {@code entry} when it does. */
-  boolean awaitRules(TableEntry entry) {
+  /** Returns whether the switch holds all rules; if not, runs {@code task} when it does. */
+  boolean awaitRules(Runnable task) {
     if (!missingEntries.isEmpty()) {
-      waitingEntries.add(entry);
+      waitingTasks.add(task);
     }
     return missingEntries.isEmpty();
   }
 
-  void cancelWait(TableEntry entry) {
-    waitingEntries.remove(entry);
-  }
-
-  void runAfterRules(Runnable task) {
-    if (missingEntries.isEmpty()) {
-      task.run();
-    } else {
-      waitingTasks.add(task);
-    }
+  void cancelWait(Runnable task) {
+    waitingTasks.remove(task);
   }
 }

@@ -25,9 +25,7 @@ final class TableLimit {
   /** Probes take at most this fraction of the switch's time. */
   private static final int PROBE_TIME_DIVISOR = 20;
 
-  /** A limit further away than this and than a quarter of itself refuses no request. */
-  private static final int MIN_PROBED_DISTANCE = 64;
-
+  /** A limit that is further away is probed once the table has filled. */
   private static final int MAX_PROBE_COUNT = 16_384;
 
   private final OwnedSwitch owned;
@@ -82,7 +80,7 @@ final class TableLimit {
     boolean isFirst = learned == NO_LIMIT;
     isUnlogged |= installedCount != learned;
     learned = installedCount;
-    if (isFirst) {
+    if (isFirst || installedCount == NO_LIMIT) {
       synchronize(context.scheduler().getNanos());
     }
   }
@@ -107,34 +105,30 @@ final class TableLimit {
 
   private void startProbe(long startNanos) {
     int probedLimit = learned;
-    long distance = (long) learned + 1 - reconciler.getOccupancy(kind).getInstalledCount();
-    boolean reachesLimit =
-        learned < declared
-            && distance <= Math.clamp(learned / 4, MIN_PROBED_DISTANCE, MAX_PROBE_COUNT);
-    if (!reachesLimit && !owned.hasCondition(getCondition())) {
-      return;
+    long distance = learned + 1L - reconciler.getOccupancy(kind).getInstalledCount();
+    boolean reachesLimit = learned < declared && distance <= MAX_PROBE_COUNT;
+    if (reachesLimit || owned.hasCondition(getCondition())) {
+      probe =
+          new CapacityProbe(
+              owned,
+              reconciler,
+              kind,
+              reachesLimit ? (int) Math.max(1, distance) : 1,
+              acceptedCount -> finishProbe(startNanos, probedLimit, acceptedCount));
     }
-    int count = reachesLimit ? (int) Math.max(1, distance) : 1;
-    probe =
-        new CapacityProbe(
-            owned,
-            reconciler,
-            kind,
-            count,
-            acceptedCount -> {
-              long nowNanos = context.scheduler().getNanos();
-              nextProbeNanos =
-                  nowNanos
-                      + Math.max(
-                          MIN_PROBE_PAUSE_NANOS, PROBE_TIME_DIVISOR * (nowNanos - startNanos));
-              probe = null;
-              if (acceptedCount > 0 && !reconciler.getRefusals().hasRefusal(getCondition())) {
-                owned.clearCondition(getCondition());
-              }
-              if (acceptedCount == count && learned > probedLimit) {
-                learn(NO_LIMIT);
-              }
-            });
+  }
+
+  private void finishProbe(long startNanos, int probedLimit, int acceptedCount) {
+    long nowNanos = context.scheduler().getNanos();
+    nextProbeNanos =
+        nowNanos + Math.max(MIN_PROBE_PAUSE_NANOS, PROBE_TIME_DIVISOR * (nowNanos - startNanos));
+    probe = null;
+    if (acceptedCount > 0 && !reconciler.getRefusals().hasRefusal(getCondition())) {
+      owned.clearCondition(getCondition());
+    }
+    if (learned > probedLimit) {
+      learn(NO_LIMIT);
+    }
   }
 
   boolean isProbing() {
