@@ -52,6 +52,10 @@ def probe_names(probes):
         "reserve", "matched", probes.create_request(match=match, max_delay_us=2**63 - 1))["reply"]
     probes.expect_equal("a match sets the edge ports", [
         reply["match"], reply["path"][0]["in_port"], reply["path"][-1]["out_port"]], [match, 50, 51])
+    for allow_overlap, expected in ((False, "MATCH_CONFLICT"), (True, "OK")):
+        request = probes.create_request(match={"vlan": 7}, allow_overlap=allow_overlap)
+        probes.expect_equal(f"an overlapping match with allow_overlap {allow_overlap}",
+                            probes.call_reservation("reserve", "overlapping", request)["outcome"], expected)
     for path, fields in {"/v1/switches/s0/owner": "controller epoch", "/v1/topology": VIEW_FIELDS,
                          "/v1/topology?region=region1": VIEW_FIELDS, "/v1/load?region=region1": VIEW_FIELDS,
                          "/v1/load?switch=s0": VIEW_FIELDS, "/v1/links?switch=s0&port=1": "links",

@@ -2,9 +2,11 @@ package org.netquorum.cli;
 
 import java.io.PrintWriter;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.AccessPortBooking;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
+import org.netquorum.api.TableBooking;
 import org.netquorum.client.NetquorumClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,13 +16,13 @@ import picocli.CommandLine.ParameterException;
     name = "links",
     description = "Show the capacity and booked bandwidth of links, per direction.")
 final class LinksCommand extends ClientCommand<ListLinksResponse> {
-  @Option(names = "--switch", paramLabel = "SWITCH", description = "Only the links of this switch.")
+  @Option(
+      names = "--switch",
+      paramLabel = "SWITCH",
+      description = "Only the links of this switch, with its access ports, rules and meters.")
   private String switchId = "";
 
-  @Option(
-      names = "--port",
-      paramLabel = "PORT",
-      description = "Only the link on this port of --switch.")
+  @Option(names = "--port", paramLabel = "PORT", description = "Only this port of --switch.")
   private int port;
 
   @Option(
@@ -40,13 +42,58 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
       }
       return client.listLinks(request.setFullest(true).setPageSize(fullestCount).build());
     }
-    ListLinksResponse.Builder all = ListLinksResponse.newBuilder();
-    client.forEachLink(request.setPageSize(50_000).build(), all::addLinks);
-    return all.build();
+    ListLinksResponse.Builder all =
+        client.listLinks(request.setPageSize(50_000).build()).toBuilder();
+    if (!all.getNextPageToken().isEmpty()) {
+      client.forEachLink(request.setPageToken(all.getNextPageToken()).build(), all::addLinks);
+    }
+    return all.clearNextPageToken().build();
   }
 
   @Override
   void printResponse(ListLinksResponse response, PrintWriter output) {
+    if (port == 0 || response.getAccessPortsCount() == 0) {
+      printLinks(response, output);
+    }
+    if (response.getAccessPortsCount() > 0) {
+      output.print(port == 0 ? System.lineSeparator() : "");
+      printAccessPorts(response, output);
+    }
+    if (response.getTablesCount() > 0) {
+      output.println();
+      printTables(response, output);
+    }
+  }
+
+  private static void printAccessPorts(ListLinksResponse response, PrintWriter output) {
+    Table table =
+        new Table("ACCESS_PORT", "DIRECTION", "CAPACITY_MBPS", "RESERVED_MBPS", "RETIRING_MBPS");
+    for (AccessPortBooking booking : response.getAccessPortsList()) {
+      table.addRow(
+          Table.formatPort(booking.getSwitch(), booking.getPort()),
+          booking.getInbound() ? "in" : "out",
+          booking.getCapacityMbps(),
+          booking.getReservedMbps(),
+          booking.getRetiringMbps());
+    }
+    table.print(output);
+  }
+
+  private static void printTables(ListLinksResponse response, PrintWriter output) {
+    Table table = new Table("LIMIT", "DECLARED", "LEARNED", "BOOKED", "RETIRING", "HEADROOM");
+    for (TableBooking booking : response.getTablesList()) {
+      table.addRow(
+          booking.getLimitName(),
+          booking.hasDeclaredLimit() ? booking.getDeclaredLimit() : "-",
+          booking.hasLearnedLimit() ? booking.getLearnedLimit() : "-",
+          booking.getBookedCount(),
+          booking.getRetiringCount(),
+          booking.getHeadroomCount());
+    }
+    table.print(output);
+  }
+
+  private static void printLinks(ListLinksResponse response, PrintWriter output) {
     Table table =
         new Table(
             "SOURCE",

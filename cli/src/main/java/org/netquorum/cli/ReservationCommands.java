@@ -170,6 +170,11 @@ final class ReservationCommands {
     private int egressPort;
 
     @Option(
+        names = "--allow-overlap",
+        description = "Accept a match that shares packets with another reservation's.")
+    private boolean allowsOverlap;
+
+    @Option(
         names = "--request-id",
         paramLabel = "N",
         converter = UnsignedLongConverter.class,
@@ -203,6 +208,7 @@ final class ReservationCommands {
               .setMaxDelayUs(maxDelayMicros)
               .setRequestId(requestId)
               .setDryRun(isDryRun)
+              .setAllowOverlap(allowsOverlap)
               .setWaitFor(waitOption.getState());
       Match match =
           Match.newBuilder()

@@ -554,6 +554,7 @@ abstract class DatapathContract {
         .setSource("s1")
         .setDestination("s4")
         .setBandwidthMbps(bandwidthMbps)
+        .setAllowOverlap(true)
         .setMaxDelayUs(10_000);
   }
 

@@ -250,6 +250,7 @@ class ReservationApiTest {
       client.reserve(
           createRequest("narrow")
               .setMatch(match.setVlan(7))
+              .setAllowOverlap(true)
               .setWaitFor(ReservationState.COMMITTED)
               .build());
       waitUntil(() -> getReservation("wide").getState(), ReservationState.COMMITTED::equals);

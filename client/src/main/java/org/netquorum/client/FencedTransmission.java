@@ -11,10 +11,12 @@ import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
+import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.Topology;
 
 /** An attempt of a write as two gRPC calls to one controller: the first gets the fence. */
 final class FencedTransmission<Q, R>
@@ -64,8 +66,22 @@ final class FencedTransmission<Q, R>
       case ReserveRequest reserve -> reserve.getDryRun();
       case RemoveLinkRequest removal -> removal.getDryRun() || !removal.getForce();
       case RemoveSwitchRequest removal -> removal.getDryRun() || !removal.getForce();
+      case Topology topology ->
+          topology.getNodesList().stream().anyMatch(FencedTransmission::hasAttributes)
+              || topology.getLinksList().stream()
+                  .anyMatch(link -> link.getRiskGroupsCount() + link.getClearCount() > 0);
       default -> false;
     };
+  }
+
+  private static boolean hasAttributes(Node node) {
+    return !node.toBuilder()
+        .clearId()
+        .clearDpid()
+        .clearRegion()
+        .clearExpectNew()
+        .build()
+        .equals(Node.getDefaultInstance());
   }
 
   Transmission start() {

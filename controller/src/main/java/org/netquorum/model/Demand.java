@@ -12,4 +12,13 @@ public record Demand(
   public Demand(int source, int destination, long maxDelayMicros, @Nullable TrafficMatch match) {
     this(source, destination, maxDelayMicros, match, DemandOptions.DEFAULT);
   }
+
+  /** Ignores {@code allowOverlap}, which matters only when a reservation is created. */
+  public boolean isEquivalent(Demand other) {
+    return withoutOverlap().equals(other.withoutOverlap());
+  }
+
+  private Demand withoutOverlap() {
+    return new Demand(source, destination, maxDelayMicros, match, options.withAllowOverlap(false));
+  }
 }

@@ -15,6 +15,11 @@ public interface SwitchObserver {
    */
   void onPortsRead(int switchIndex, long epoch, List<SwitchPort> ports, long requestNanos);
 
+  /**
+   * Directly precedes {@link #onPortsRead}. See {@link SwitchStateTable#supportsNestedPrefixes}.
+   */
+  default void onDescriptionRead(int switchIndex, boolean supportsNestedPrefixes) {}
+
   /** A deleted port has the state {@code ABSENT}. */
   void onPortChanged(int switchIndex, SwitchPort port);
 

@@ -254,7 +254,9 @@ public final class NetworkView implements WeakQuorums {
     Inventory previous = table.getInventory();
     if (inventory.getRevision() > previous.getRevision()) {
       table.setInventory(inventory);
-      publisher.onInventoryChanged(previous);
+      if (!inventory.sharesGraph(previous)) {
+        publisher.onInventoryChanged(previous);
+      }
     }
     return table.getInventory();
   }

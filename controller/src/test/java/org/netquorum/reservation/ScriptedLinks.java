@@ -21,6 +21,7 @@ import org.netquorum.southbound.openflow.FlowKeyCodec;
  * names.
  */
 final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealth {
+  boolean supportsNestedPrefixes = true;
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
   int staleSwitchIndex = -1;
@@ -134,6 +135,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   @Override
   public long getDetailChangeCount() {
     return changeCount;
+  }
+
+  @Override
+  public boolean supportsNestedPrefixes(int switchIndex) {
+    return supportsNestedPrefixes;
   }
 
   @Override

@@ -177,6 +177,7 @@ final class ClientWorkload {
     int groupOffset = state.number % 4;
     if (groupOffset < 3) {
       request
+          .setAllowOverlap(true)
           .getMatchBuilder()
           .setIpv4Destination(
               "10.%d.%d.0/%d".formatted(state.number / 4, groupOffset, groupOffset == 0 ? 16 : 24))

@@ -227,6 +227,17 @@ final class RequestRules {
     if (state.findIdWithSameMatch(demand) != null) {
       return Outcome.MATCH_IN_USE;
     }
+    if (state.findConflictingId(demand) != null) {
+      return Outcome.MATCH_CONFLICT;
+    }
+    if (demand.options().allowOverlap()
+        && !supportsNestedPrefixes(demand.source())
+        && state.findIdWithNestedPrefix(demand) != null) {
+      // The origin's view is fresh, so the leader's soon will be.
+      return switchStates.getSwitchState(demand.source()) == SwitchState.STALE
+          ? Outcome.CONFLICT
+          : Outcome.NESTED_PREFIXES;
+    }
     if (!isSearchUsable(request) || hasEgressOnLink(demand)) {
       return Outcome.CONFLICT;
     }
@@ -239,6 +250,11 @@ final class RequestRules {
         ? Outcome.SUPERSEDED
         : pathRules.createRecord(
             pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));
+  }
+
+  private boolean supportsNestedPrefixes(int switchIndex) {
+    return switchStates.supportsNestedPrefixes(switchIndex)
+        || state.getInventory().getSwitchAttributes(switchIndex).supportsOverlappingPrefixes();
   }
 
   private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord record) {
@@ -334,7 +350,7 @@ final class RequestRules {
   }
 
   private static boolean hasSameDemand(Request request, ReservationRecord record) {
-    return record.demand().equals(WireValues.decodeDemand(request.getDemand()));
+    return record.demand().isEquivalent(WireValues.decodeDemand(request.getDemand()));
   }
 
   /**

@@ -1,6 +1,8 @@
 package org.netquorum.reservation.request;
 
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
@@ -27,7 +29,23 @@ final class WriteErrors {
           new ApiException(
               Reason.ALREADY_EXISTS,
               "the match of %s equals that of %s on the same source"
-                  .formatted(id, describeMatchHolder(request, state)));
+                  .formatted(id, describeMatchHolder(request, state, state::findIdWithSameMatch)));
+      case MATCH_CONFLICT ->
+          new ApiException(
+              Reason.MATCH_CONFLICT,
+              "the match of %s overlaps that of %s on the same source; use a disjoint match, or set allow_overlap"
+                  .formatted(
+                      id,
+                      describeMatchHolder(request, state, state.getState()::findConflictingId)));
+      case NESTED_PREFIXES ->
+          new ApiException(
+              Reason.MATCH_CONFLICT,
+              ("the prefixes of %s overlap those of %s, and switch \"%s\" is not known to forward such matches"
+                      + " correctly (WRONG-55); it needs Open vSwitch 3.5, or supports_overlapping_prefixes in the inventory")
+                  .formatted(
+                      id,
+                      describeMatchHolder(request, state, state.getState()::findIdWithNestedPrefix),
+                      Objects.requireNonNull(request.endpoints()).source()));
       case NO_PATH -> new ApiException(Reason.NO_PATH, "there was no path for " + id);
       case NO_CAPACITY ->
           new ApiException(
@@ -147,9 +165,12 @@ final class WriteErrors {
   }
 
   /** The refusal may be that of an earlier attempt, so the holder may have been released since. */
-  private static String describeMatchHolder(WriteRequest request, ReservationStateMachine state) {
+  private static String describeMatchHolder(
+      WriteRequest request,
+      ReservationStateMachine state,
+      Function<Demand, @Nullable String> findHolderId) {
     Demand demand = Objects.requireNonNull(request.endpoints()).findDemand(state.getInventory());
-    String holderId = demand == null ? null : state.findIdWithSameMatch(demand);
+    String holderId = demand == null ? null : findHolderId.apply(demand);
     return holderId == null ? "another reservation" : "reservation \"" + holderId + "\"";
   }
 }

@@ -158,7 +158,8 @@ final class WriteReply {
   private boolean hasRequestedValues(@Nullable ReservationRecord record, @Nullable Demand demand) {
     return record != null
         && record.bandwidthMbps() == request.bandwidthMbps()
-        && (request.endpoints() == null || record.demand().equals(demand));
+        && (request.endpoints() == null
+            || (demand != null && record.demand().isEquivalent(demand)));
   }
 
   private void sendView(@Nullable ReservationView view, long index) {

@@ -6,6 +6,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
@@ -107,6 +108,9 @@ public record WriteRequest(
             ReservationKeys.hashId(endpoints.source()),
             ReservationKeys.hashId(endpoints.destination()),
             endpoints.maxDelayMicros());
+    for (int field : endpoints.options().toFields()) {
+      key = ReservationKeys.hashValues(key, field);
+    }
     // The fields are listed because the hash code of a record is unspecified and may change.
     TrafficMatch match = endpoints.match();
     return match == null
@@ -124,7 +128,16 @@ public record WriteRequest(
 
   /** A {@link Demand} whose switch ids are not resolved yet. */
   public record Endpoints(
-      String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+      String source,
+      String destination,
+      long maxDelayMicros,
+      @Nullable TrafficMatch match,
+      DemandOptions options) {
+    public Endpoints(
+        String source, String destination, long maxDelayMicros, @Nullable TrafficMatch match) {
+      this(source, destination, maxDelayMicros, match, DemandOptions.DEFAULT);
+    }
+
     /** Open vSwitch refuses every rule that names a higher port. */
     private static final int MAX_PORTABLE_PORT = 0xfeff;
 
@@ -173,7 +186,8 @@ public record WriteRequest(
           resolveSwitch(inventory, "source", source),
           resolveSwitch(inventory, "destination", destination),
           maxDelayMicros,
-          match);
+          match,
+          options);
     }
 
     /**
@@ -184,7 +198,7 @@ public record WriteRequest(
       int destinationIndex = inventory.findSwitch(destination);
       return sourceIndex < 0 || destinationIndex < 0 || hasEgressOnLink(inventory)
           ? null
-          : new Demand(sourceIndex, destinationIndex, maxDelayMicros, match);
+          : new Demand(sourceIndex, destinationIndex, maxDelayMicros, match, options);
     }
 
     private boolean hasEgressOnLink(Inventory inventory) {

@@ -13,7 +13,7 @@ import org.netquorum.reservation.state.MatchTrie.Pattern;
  * can satisfy both. They have <em>nested prefixes</em> if they overlap and differ in the length of
  * a prefix, where an omitted prefix has length 0.
  */
-public final class MatchIndex {
+final class MatchIndex {
   private final Int2ObjectOpenHashMap<MatchTrie> triesBySwitch = new Int2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap nestedPairCounts = new Int2LongOpenHashMap();
   private final int[] fields = new int[TrafficMatch.FIELD_COUNT];
@@ -40,7 +40,7 @@ public final class MatchIndex {
   }
 
   /** Returns, by switch, the number of pairs of matches with nested prefixes. Any thread. */
-  public synchronized Int2LongMap copyNestedPairCounts() {
+  synchronized Int2LongMap copyNestedPairCounts() {
     return nestedPairCounts.clone();
   }
 

@@ -27,7 +27,11 @@ public enum Outcome {
   /** The request would fit once the ingress of a released or shrunk reservation has confirmed. */
   RELEASE_UNCONFIRMED,
   /** The caller's token has no room in the {@link RequestMemory}. */
-  REQUEST_MEMORY_FULL;
+  REQUEST_MEMORY_FULL,
+  /** See {@link ReplicaState#findConflictingId}. */
+  MATCH_CONFLICT,
+  /** The match has nested prefixes with another one, and its source may have WRONG-55. */
+  NESTED_PREFIXES;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {

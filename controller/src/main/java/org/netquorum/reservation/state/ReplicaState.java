@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -31,6 +33,7 @@ import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.SnapshotHeader;
@@ -214,6 +217,46 @@ public final class ReplicaState {
   /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
   public @Nullable String findIdWithSameMatch(Demand demand) {
     return store.findIdWithSameMatch(demand);
+  }
+
+  /**
+   * Returns the id of a reservation whose match overlaps that of {@code demand}. If the demand
+   * allows overlaps, only those of other tenants count.
+   */
+  public @Nullable String findConflictingId(Demand demand) {
+    TrafficMatch match = demand.match();
+    return match == null
+        ? null
+        : decodeId(
+            store.matches.findOverlap(
+                demand.source(),
+                match,
+                slot ->
+                    !demand.options().allowOverlap()
+                        || !hasTenant(slot, demand.options().tenant())));
+  }
+
+  /** Returns the id of a reservation whose match has nested prefixes with that of the demand. */
+  public @Nullable String findIdWithNestedPrefix(Demand demand) {
+    TrafficMatch match = demand.match();
+    return match == null ? null : decodeId(store.matches.findNestedPrefix(demand.source(), match));
+  }
+
+  /** See {@link MatchIndex#copyNestedPairCounts}. */
+  public Int2LongMap copyNestedPairCounts() {
+    return store.matches.copyNestedPairCounts();
+  }
+
+  private boolean hasTenant(int slot, String tenant) {
+    EncodedRecord record = Objects.requireNonNull(viewRecord(slot));
+    return record.getOptionsLength() == 0
+        ? tenant.isEmpty()
+        : record.decodeDemand().options().tenant().equals(tenant);
+  }
+
+  private @Nullable String decodeId(int slot) {
+    EncodedRecord record = viewRecord(slot);
+    return record == null ? null : record.decodeId();
   }
 
   /** Returns the first slot from {@code firstSlot} with an {@code awaitedRevision}, or -1. */

@@ -26,7 +26,12 @@ final class HttpErrors implements ServerErrorHandler {
         switch (error.getReason()) {
           case INVALID_ARGUMENT -> HttpStatus.BAD_REQUEST;
           case NOT_FOUND -> HttpStatus.NOT_FOUND;
-          case ALREADY_EXISTS, NO_PATH, NO_CAPACITY, REVISION_MISMATCH, STALE_FENCE ->
+          case ALREADY_EXISTS,
+              NO_PATH,
+              NO_CAPACITY,
+              REVISION_MISMATCH,
+              MATCH_CONFLICT,
+              STALE_FENCE ->
               HttpStatus.CONFLICT;
           case NO_QUORUM, STALE_VIEW -> HttpStatus.SERVICE_UNAVAILABLE;
           case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS;

@@ -53,6 +53,9 @@ final class FaultFinder {
     PathVersion path = view.record().getCurrentPath();
     AccessPortBookings accessPorts = bookings.getAccessPorts();
     if (match != null && match.inPort() != 0) {
+      if (view.inventory().findLink(demand.source(), match.inPort()) >= 0) {
+        addFault(Reason.IN_PORT_ON_LINK, demand.source(), match.inPort());
+      }
       checkAccessPort(
           demand.source(),
           match.inPort(),

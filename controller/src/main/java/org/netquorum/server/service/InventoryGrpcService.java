@@ -112,7 +112,15 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           int offset = RequestParser.parsePageToken(request.getPageToken());
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 10_000, 50_000);
           Function<LinkBookings, ListLinksResponse> encode =
-              bookings -> encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
+              bookings -> {
+                ListLinksResponse.Builder page =
+                    encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
+                if (offset == 0 && !request.getSwitch().isEmpty()) {
+                  int switchIndex = bookings.getInventory().findSwitch(request.getSwitch());
+                  SwitchBookingEncoder.addBookings(bookings, switchIndex, request.getPort(), page);
+                }
+                return page.build();
+              };
           // The reply is built from a copy of the bookings of all links.
           int linkCount = manager.getReader().getLocalInventory().getDirectedLinkCount();
           long replyBytes =
@@ -160,13 +168,20 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           "port " + Integer.toUnsignedString(request.getPort()) + " needs a switch");
     }
     String id = Arguments.checkName("switch", request.getSwitch());
+    int switchIndex = Arguments.resolveSwitch(inventory, id);
+    if (inventory
+        .getSwitchAttributes(switchIndex)
+        .accessCapacitiesMbps()
+        .containsKey(request.getPort())) {
+      return IntArrays.EMPTY_ARRAY;
+    }
     return request.getPort() == 0
-        ? inventory.getAllOutgoingLinks(Arguments.resolveSwitch(inventory, id))
+        ? inventory.getAllOutgoingLinks(switchIndex)
         : new int[] {Arguments.resolveLink(inventory, id, request.getPort())};
   }
 
   /** {@code links} includes removed links, so that a removal does not shift the following pages. */
-  private ListLinksResponse encodePage(
+  private ListLinksResponse.Builder encodePage(
       LinkBookings bookings, int[] links, int offset, int pageSize) {
     Inventory inventory = bookings.getInventory();
     ListLinksResponse.Builder response = ListLinksResponse.newBuilder();
@@ -191,7 +206,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
               .setReservedMbps(bookings.getReservedMbps(link))
               .setRetiringMbps(bookings.getBookedMbps(link) - bookings.getReservedMbps(link)));
     }
-    return response.build();
+    return response;
   }
 
   private static Topology encodeInventory(Inventory inventory) {

@@ -11,6 +11,7 @@ import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.request.WriteRequest;
@@ -46,7 +47,8 @@ final class RequestParser {
             request.getSource(),
             request.getDestination(),
             maxDelayMicros,
-            request.hasMatch() ? parseMatch(request.getMatch()) : null);
+            request.hasMatch() ? parseMatch(request.getMatch()) : null,
+            DemandOptions.DEFAULT.withAllowOverlap(request.getAllowOverlap()));
     return createWrite(
         Request.Kind.RESERVE,
         request.getId(),

@@ -47,6 +47,7 @@ public final class ReservationEncoder {
             .setBandwidthMbps(record.bandwidthMbps())
             .setMaxDelayUs(demand.maxDelayMicros())
             .setRevision(record.revision())
+            .setAllowOverlap(demand.options().allowOverlap())
             .addAllFaults(
                 new FaultFinder(
                         view, bookings.get(), linkStates, switchStates, isReady.getAsBoolean())

@@ -174,6 +174,8 @@ public final class StatusReporter {
         status.getDownReservationCount(),
         "reservations that are DOWN, waiting for a repair or for capacity");
     status.addAllProblems(southbound.getProblems());
+    NestedPrefixProblem.findProblem(reservations.getState(), view.getSwitchStates())
+        .ifPresent(status::addProblems);
     stateLimit.findProblem().ifPresent(status::addProblems);
   }
 

@@ -168,7 +168,9 @@ public final class MessageDecoder {
       case MULTIPART_DESC -> {
         String manufacturer = body.readSlice(DESCRIPTION_TEXT_BYTES).toString(US_ASCII);
         String hardware = body.readSlice(DESCRIPTION_TEXT_BYTES).toString(US_ASCII);
-        yield new SwitchMessage.Description(Dialect.fromDescription(manufacturer, hardware));
+        String software = body.readSlice(DESCRIPTION_TEXT_BYTES).toString(US_ASCII);
+        yield new SwitchMessage.Description(
+            Dialect.fromDescription(manufacturer, hardware), software.trim());
       }
       case MULTIPART_FLOW -> readRules(body, last);
       case MULTIPART_AGGREGATE -> new SwitchMessage.RuleCount(body.skipBytes(16).readUnsignedInt());

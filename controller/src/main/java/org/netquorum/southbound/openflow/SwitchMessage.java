@@ -1,6 +1,9 @@
 package org.netquorum.southbound.openflow;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A message from a switch. */
 public sealed interface SwitchMessage {
@@ -26,7 +29,26 @@ public sealed interface SwitchMessage {
   record Features(long dpid, int auxiliaryId, int tableCount) implements SwitchMessage {}
 
   /** What the controller derives from the switch's description. */
-  record Description(Dialect dialect) implements SwitchMessage {}
+  record Description(Dialect dialect, String software) implements SwitchMessage {
+    private static final Pattern VERSION = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})\\b");
+
+    public Description(Dialect dialect) {
+      this(dialect, "");
+    }
+
+    /** Returns false for Open vSwitch, unless it is 3.5 or later, which ended WRONG-55. */
+    public boolean supportsNestedPrefixes() {
+      Matcher version = VERSION.matcher(software);
+      return dialect != Dialect.OPEN_VSWITCH
+          || (version.lookingAt()
+              && Arrays.compare(
+                      new int[] {
+                        Integer.parseInt(version.group(1)), Integer.parseInt(version.group(2))
+                      },
+                      new int[] {3, 5})
+                  >= 0);
+    }
+  }
 
   /** The answer to a role request. */
   record RoleReply(Role role, long generation) implements SwitchMessage {}

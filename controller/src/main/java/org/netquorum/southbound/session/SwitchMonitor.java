@@ -359,6 +359,7 @@ public final class SwitchMonitor {
       lastVerifiedNanos = portsNanos;
       checkedInventory = null;
       List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
+      observer.onDescriptionRead(switchIndex, session.supportsNestedPrefixes());
       observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
     }
   }

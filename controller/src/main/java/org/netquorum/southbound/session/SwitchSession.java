@@ -55,6 +55,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private State state = State.AWAITING_HELLO;
   private @Nullable MasterSession master;
   private Dialect dialect = Dialect.STANDARD;
+  private boolean supportsNestedPrefixes;
   private int tableCount;
   private long dpid;
   private long lastReadGeneration = UNDEFINED_GENERATION;
@@ -111,6 +112,11 @@ public final class SwitchSession implements SwitchConnection.Handler {
 
   public Pipeline getPipeline() {
     return Pipeline.forSwitch(dialect, tableCount, registry.getHandoffTable());
+  }
+
+  /** False for a switch that gave no description. */
+  boolean supportsNestedPrefixes() {
+    return supportsNestedPrefixes;
   }
 
   Dialect getDialect() {
@@ -255,6 +261,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
     }
     if (message instanceof SwitchMessage.Description description) {
       dialect = description.dialect();
+      supportsNestedPrefixes = description.supportsNestedPrefixes();
     }
     if (state != State.IDENTIFIED) {
       continueHandshake(xid, message);

@@ -83,6 +83,12 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
+  public void onDescriptionRead(int switchIndex, boolean supportsNestedPrefixes) {
+    switches.computeIfAbsent(switchIndex, OwnedSwitch::new).supportsNestedPrefixes =
+        supportsNestedPrefixes;
+  }
+
+  @Override
   public void onPortsRead(int switchIndex, long epoch, List<SwitchPort> ports, long requestNanos) {
     OwnedSwitch owned = switches.computeIfAbsent(switchIndex, OwnedSwitch::new);
     owned.setEpoch(epoch);

@@ -31,6 +31,7 @@ final class OwnedSwitch {
   boolean excluded;
   boolean demoted;
   boolean overlapping;
+  boolean supportsNestedPrefixes;
   long lastVerifiedNanos = ViewClock.NEVER;
 
   /** Of the probes. It rises in steps, so one late reply does not make the switch distant. */
@@ -142,6 +143,7 @@ final class OwnedSwitch {
     SwitchReport.Details details =
         SwitchDetails.encode(ports.values(), conditions).toBuilder()
             .setOverridingRules(overridingRules)
+            .setSupportsNestedPrefixes(supportsNestedPrefixes)
             .build();
     if (Objects.equals(details, reportedDetails)) {
       return null;

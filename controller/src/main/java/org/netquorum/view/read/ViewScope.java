@@ -42,8 +42,8 @@ public record ViewScope(
             Reason.INVALID_ARGUMENT,
             "port " + Integer.toUnsignedString(request.getPort()) + " requires switch");
       }
-      if (revision != inventory.getRevision()) {
-        revision = inventory.getRevision();
+      if (revision != inventory.getGraphRevision()) {
+        revision = inventory.getGraphRevision();
         scopesByRegion.clear();
       }
       return scopesByRegion.computeIfAbsent(

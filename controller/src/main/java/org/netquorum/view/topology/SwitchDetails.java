@@ -23,7 +23,8 @@ import org.netquorum.view.wire.SwitchReport.PortRange;
  */
 public final class SwitchDetails {
   static final SwitchDetails EMPTY =
-      new SwitchDetails(new PortRange[0], Map.of(), ByteString.EMPTY);
+      new SwitchDetails(
+          new PortRange[0], Map.of(), ByteString.EMPTY, /* supportsNestedPrefixes= */ false);
 
   private static final List<PortState> PORT_STATES = List.of(PortState.values());
   private static final List<SwitchCondition> CONDITIONS = List.of(SwitchCondition.values());
@@ -33,9 +34,14 @@ public final class SwitchDetails {
   private final PortRange[] portRanges;
   private final Map<SwitchCondition, String> conditions;
   private final ByteString overridingRules;
+  private final boolean supportsNestedPrefixes;
 
   private SwitchDetails(
-      PortRange[] portRanges, Map<SwitchCondition, String> conditions, ByteString overridingRules) {
+      PortRange[] portRanges,
+      Map<SwitchCondition, String> conditions,
+      ByteString overridingRules,
+      boolean supportsNestedPrefixes) {
+    this.supportsNestedPrefixes = supportsNestedPrefixes;
     this.overridingRules = overridingRules;
     this.portRanges = portRanges;
     this.conditions = Maps.immutableEnumMap(conditions);
@@ -74,7 +80,8 @@ public final class SwitchDetails {
     return new SwitchDetails(
         message.getPortRangesList().toArray(PortRange[]::new),
         conditions,
-        message.getOverridingRules());
+        message.getOverridingRules(),
+        message.getSupportsNestedPrefixes());
   }
 
   /** Returns {@code UNKNOWN} for a port whose state is in the owner's link report. */
@@ -84,6 +91,10 @@ public final class SwitchDetails {
 
   int getPortSpeedMbps(int port) {
     return findRange(port).getSpeedMbps();
+  }
+
+  boolean supportsNestedPrefixes() {
+    return supportsNestedPrefixes;
   }
 
   Map<SwitchCondition, String> getConditions() {
@@ -99,7 +110,8 @@ public final class SwitchDetails {
     return other instanceof SwitchDetails details
         && Arrays.equals(portRanges, details.portRanges)
         && conditions.equals(details.conditions)
-        && overridingRules.equals(details.overridingRules);
+        && overridingRules.equals(details.overridingRules)
+        && supportsNestedPrefixes == details.supportsNestedPrefixes;
   }
 
   @Override

@@ -68,6 +68,11 @@ public final class SwitchTable implements SwitchStateTable {
   }
 
   @Override
+  public boolean supportsNestedPrefixes(int switchIndex) {
+    return getEntry(switchIndex).details().supportsNestedPrefixes();
+  }
+
+  @Override
   public long getChangeCount() {
     return topology.getChangeCount();
   }

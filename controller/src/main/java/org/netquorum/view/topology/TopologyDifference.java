@@ -27,8 +27,8 @@ public final class TopologyDifference {
 
   /** Returns the changed links, and records them as sent unless it throws {@code STALE_VIEW}. */
   public TopologyChange buildMessage(TopologySnapshot snapshot) {
-    if (snapshot.getInventory().getRevision() != inventoryRevision) {
-      inventoryRevision = snapshot.getInventory().getRevision();
+    if (snapshot.getInventory().getGraphRevision() != inventoryRevision) {
+      inventoryRevision = snapshot.getInventory().getGraphRevision();
       updatePositions(snapshot.getLinks());
     }
     TopologyView.Builder message = snapshot.buildOtherFields().toBuilder();

@@ -491,10 +491,10 @@ class CodecTest {
   @Test
   void descriptionSelectsTheDialect() {
     assertEquals(
-        new SwitchMessage.Description(Dialect.OPEN_VSWITCH),
-        decode(FACTORY.buildDescStatsReply().setHwDesc("Open vSwitch").build()));
+        new SwitchMessage.Description(Dialect.OPEN_VSWITCH, "3.1.0"),
+        decode(FACTORY.buildDescStatsReply().setHwDesc("Open vSwitch").setSwDesc("3.1.0").build()));
     assertEquals(
-        new SwitchMessage.Description(Dialect.STANDARD),
+        new SwitchMessage.Description(Dialect.STANDARD, ""),
         decode(FACTORY.buildDescStatsReply().setMfrDesc("Example").setHwDesc("X1").build()));
   }
 
