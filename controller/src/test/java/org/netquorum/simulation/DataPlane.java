@@ -1,5 +1,14 @@
 package org.netquorum.simulation;
 
+import java.util.stream.Stream;
+import org.netquorum.southbound.SwitchTables;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Forwarding;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.Cabling;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,14 +34,16 @@ import org.netquorum.southbound.openflow.FlowRule;
 public final class DataPlane {
   public static final long UNREACHABLE = Long.MAX_VALUE / 2;
 
-  private record LinkEnd(int switchIndex, int port) {}
+  /** The delay of a cable that the topology lacks. */
+  private static final long DEFAULT_DELAY_MICROS = 10;
 
   private final SimulatedDeployment deployment;
   private final Topology topology;
   private final List<SimulatedSwitch> switches = new ArrayList<>();
   private final Map<String, Integer> switchIndexes = new HashMap<>();
-  private final List<LinkEnd> sourcePorts = new ArrayList<>();
-  private final Map<LinkEnd, Integer> directionsByPort = new HashMap<>();
+  private final List<PortId> sourcePorts = new ArrayList<>();
+  private final Map<PortId, Integer> directionsByPort = new HashMap<>();
+  private final Cabling cabling = new Cabling(this::findDeclaredPeer);
   private final BitSet cutLinks = new BitSet();
   private final BitSet downLinks = new BitSet();
 
@@ -50,10 +61,57 @@ public final class DataPlane {
   }
 
   private void addDirection(String switchId, int portNumber) {
-    LinkEnd port = new LinkEnd(getSwitchIndex(switchId), portNumber);
+    PortId port = new PortId(getSwitchIndex(switchId), portNumber);
     directionsByPort.put(port, sourcePorts.size());
     sourcePorts.add(port);
     getSwitch(port.switchIndex()).setPortUp(portNumber, true);
+  }
+
+  private PortId findDeclaredPeer(PortId end) {
+    Integer direction = directionsByPort.get(end);
+    return direction == null ? null : sourcePorts.get(direction ^ 1);
+  }
+
+  /** Returns the real cables, whose faults change no carrier. */
+  public Cabling getCabling() {
+    return cabling;
+  }
+
+  /** Returns the port that {@code direction} leaves from. */
+  public PortId getSourcePort(int direction) {
+    return sourcePorts.get(direction);
+  }
+
+  /** Swaps the plugs that two directions leave from. Both links are down for {@code downMillis}. */
+  public void swapCablesWithCarrierLoss(int direction, int otherDirection, long downMillis) {
+    setLinkCut(direction / 2, true);
+    setLinkCut(otherDirection / 2, true);
+    cabling.swapCables(getSourcePort(direction), getSourcePort(otherDirection));
+    deployment.getEvents().runFor(downMillis);
+    setLinkCut(direction / 2, false);
+    setLinkCut(otherDirection / 2, false);
+  }
+
+  /** Connects two ports that the topology lacks, and reports them as up. */
+  public void addCable(PortId first, PortId second) {
+    cabling.addCable(first, second);
+    Stream.of(first, second).forEach(end -> getSwitch(end.switchIndex()).setPortUp(end.port(), true));
+  }
+
+  /** Has the far end receive {@code packet} after the delay of the sender's link. */
+  void transmitPacket(PortId sender, Packet packet) {
+    if (cabling.carriesPacket(sender, packet)) {
+      PortId end = cabling.getPeer(sender);
+      SimulatedSwitch receiver = getSwitch(end.switchIndex());
+      Integer direction = directionsByPort.get(sender);
+      receiver.getTables().schedule(
+          direction == null ? DEFAULT_DELAY_MICROS : getLink(direction / 2).getDelayUs(),
+          () -> {
+            if (receiver.isPortUp(end.port())) {
+              receiver.getTables().model.receivePacket(packet.copyForPort(end.port()));
+            }
+          });
+    }
   }
 
   public List<SimulatedSwitch> getSwitches() {
@@ -78,7 +136,7 @@ public final class DataPlane {
 
   /** Returns the direction that leaves {@code switchId} on {@code port}. */
   public int getDirection(String switchId, int port) {
-    return directionsByPort.get(new LinkEnd(getSwitchIndex(switchId), port));
+    return directionsByPort.get(new PortId(getSwitchIndex(switchId), port));
   }
 
   public int getSourceSwitch(int direction) {
@@ -107,7 +165,7 @@ public final class DataPlane {
   }
 
   private void updateCarrier(int linkIndex) {
-    List<LinkEnd> ends = sourcePorts.subList(2 * linkIndex, 2 * linkIndex + 2);
+    List<PortId> ends = sourcePorts.subList(2 * linkIndex, 2 * linkIndex + 2);
     boolean isUp =
         !cutLinks.get(linkIndex)
             && ends.stream().allMatch(end -> getSwitch(end.switchIndex()).isPowered());
@@ -138,22 +196,35 @@ public final class DataPlane {
     return delaysMicros[getSwitchIndex(destinationId)];
   }
 
-  /** Returns the route from each rule of {@code source} that takes packets from an access port. */
+  /** Returns the routes of {@link #traceIngressRules(SimulatedSwitch, Lookup)} in both lookups. */
   public List<PacketTrace> traceIngressRules(SimulatedSwitch source) {
-    return source.getTables().listRules().stream()
+    List<PacketTrace> traces = new ArrayList<>(traceIngressRules(source, Lookup.TABLES));
+    if (source.getTables().model.getRoundEndMicros() != Long.MAX_VALUE) {
+      traces.addAll(traceIngressRules(source, Lookup.CACHE));
+    }
+    return traces;
+  }
+
+  /** Returns the route from each rule of {@code source} that takes packets from an access port. */
+  public List<PacketTrace> traceIngressRules(SimulatedSwitch source, Lookup lookup) {
+    SwitchTables tables = source.getTables();
+    return (lookup == Lookup.CACHE ? tables.model.listCachedRules() : tables.model.listRules()).stream()
         .filter(rule ->
-            !directionsByPort.containsKey(new LinkEnd(source.getIndex(), rule.match().inPort())))
-        .map(rule -> traceRule(source.getIndex(), rule))
+            !directionsByPort.containsKey(new PortId(source.getIndex(), (int) rule.match.getValue(Field.IN_PORT)))
+                && !SwitchTables.isStaticRule(tables.decodeRule(rule)))
+        .map(rule -> followPacket(source.getIndex(), tables.model.traceRule(rule, lookup)))
         .toList();
   }
 
   /**
-   * Returns the route of a packet that satisfies the match or the binding label of {@code
-   * reservation}.
+   * Returns the route of an active flow that satisfies the match or the binding label of {@code
+   * reservation}. Its first switch forwards by the flow cache. The later ones use their tables,
+   * which is the worst case for a path that has moved.
    */
   public PacketTrace tracePacket(Reservation reservation) {
     int source = getSwitchIndex(reservation.getSource());
-    return traceRule(source, getSwitch(source).getTables().findRule(getIngressMatch(reservation)));
+    Packet packet = convertToModel(getIngressMatch(reservation)).createPacket();
+    return followPacket(source, getSwitch(source).getTables().model.tracePacket(packet, Lookup.CACHE));
   }
 
   public boolean isDelivered(Reservation reservation, PacketTrace trace) {
@@ -180,39 +251,57 @@ public final class DataPlane {
         match.getInPort(), 0, match.getVlan(), 0, 0, address, Integer.parseInt(prefix[1]));
   }
 
-  private PacketTrace traceRule(int sourceIndex, FlowRule ingressRule) {
+  /** Converts the match of a reservation that has no source prefix. */
+  static org.netquorum.switchmodel.FlowMatch convertToModel(FlowMatch match) {
+    var converted =
+        org.netquorum.switchmodel.FlowMatch.ANY
+            .withField(Field.IN_PORT, match.inPort(), match.inPort() == 0 ? 0 : -1)
+            .withField(Field.VLAN, match.vlan() | OpenFlow.VLAN_PRESENT, match.vlan() == 0 ? 0 : -1);
+    return match.isMpls()
+        ? converted.withField(Field.ETHER_TYPE, OpenFlow.ETHER_TYPE_MPLS).withField(Field.MPLS_LABEL, match.label())
+        : converted
+            .withField(Field.ETHER_TYPE, OpenFlow.ETHER_TYPE_IPV4)
+            .withField(Field.IPV4_DESTINATION, match.destinationAddress(), -1L << (32 - match.destinationPrefixLength()));
+  }
+
+  private PacketTrace followPacket(int sourceIndex, Forwarding ingress) {
     List<Integer> directions = new ArrayList<>();
     BitSet visitedSwitches = new BitSet();
     int switchIndex = sourceIndex;
-    FlowRule rule = ingressRule;
+    Forwarding forwarding = ingress;
+    Forwarding.Output output = null;
     PacketTrace.Result result = null;
     while (result == null) {
-      Integer direction =
-          rule == null ? null : directionsByPort.get(new LinkEnd(switchIndex, rule.outPort()));
+      output = forwarding.outputs().isEmpty() ? null : forwarding.outputs().getFirst();
+      PortId sender = output == null ? null : new PortId(switchIndex, output.port());
+      Integer direction = directionsByPort.get(sender);
       if (visitedSwitches.get(switchIndex)) {
         result = PacketTrace.Result.LOOP;
-      } else if (rule == null) {
-        result = PacketTrace.Result.TABLE_MISS;
-      } else if (rule.isDropRule()) {
-        result = PacketTrace.Result.DROP_RULE;
-      } else if ((direction == null) != (rule.outLabel() == 0)) {
+      } else if (output == null) {
+        result = findReservationRule(switchIndex, forwarding) == null ? PacketTrace.Result.TABLE_MISS : PacketTrace.Result.DROP_RULE;
+      } else if ((direction == null) != (output.packet().getLabelCount() == 0)) {
         result = PacketTrace.Result.WRONG_ENCAPSULATION;
       } else if (direction == null) {
         result = PacketTrace.Result.DELIVERED;
       } else {
         visitedSwitches.set(switchIndex);
         directions.add(direction);
-        LinkEnd arrival = sourcePorts.get(direction ^ 1);
+        PortId arrival = cabling.getPeer(sender);
         switchIndex = arrival.switchIndex();
-        rule =
-            getSwitch(switchIndex)
-                .getTables()
-                .findRule(FlowMatch.ofLabel(arrival.port(), rule.outLabel()));
+        forwarding = getSwitch(switchIndex).getTables().model.tracePacket(output.packet().copyForPort(arrival.port()), Lookup.TABLES);
       }
     }
-    long rateKbps =
-        ingressRule == null ? 0 : getSwitch(sourceIndex).getTables().getRateKbps(ingressRule);
+    FlowRule ingressRule = findReservationRule(sourceIndex, ingress);
+    long rateKbps = ingress.meter() == null ? Integer.MAX_VALUE : ingress.meter().getRateKbps();
     return new PacketTrace(
-        result, ingressRule, rateKbps, directions, switchIndex, rule == null ? 0 : rule.outPort());
+        result, ingressRule, ingressRule == null ? 0 : rateKbps, directions, switchIndex, output == null ? 0 : output.port());
+  }
+
+  private FlowRule findReservationRule(int switchIndex, Forwarding forwarding) {
+    return forwarding.rules().stream()
+        .map(getSwitch(switchIndex).getTables()::decodeRule)
+        .filter(rule -> !SwitchTables.isStaticRule(rule))
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -21,5 +21,8 @@ public interface DeploymentObserver {
   default void onCommandExecuted(
       int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {}
 
+  /** The tables or the flow cache of a switch have changed the route of a packet, or may have. */
+  default void onForwardingChanged(int switchIndex) {}
+
   default void onLinkChanged(int linkIndex, boolean isUp) {}
 }

@@ -4,9 +4,9 @@ import java.util.List;
 import org.netquorum.southbound.openflow.FlowRule;
 
 /**
- * The route of one packet through the flow tables, as if all links were up.
+ * The route of one packet through the pipelines and cables, as if no cable were down or lossy.
  *
- * @param ingressRule the rule that takes the packet at its first switch, or null
+ * @param ingressRule the rule of a reservation that takes the packet at its first switch, or null
  * @param rateKbps the rate that the ingress rule admits
  * @param directions the links that the packet crosses; see {@link DataPlane}
  * @param lastSwitch the index of the switch at which the route ends
@@ -23,6 +23,7 @@ public record PacketTrace(
   public enum Result {
     DELIVERED,
     DROP_RULE,
+    /** No rule of a reservation matches; a static rule may. */
     TABLE_MISS,
     LOOP,
     /** The packet leaves the network with a label, or enters a link without one. */

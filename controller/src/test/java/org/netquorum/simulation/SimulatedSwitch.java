@@ -1,5 +1,12 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.FlowCacheLag;
+import org.netquorum.southbound.SwitchTables;
+import org.netquorum.switchmodel.SwitchModel;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.AsyncMasks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +36,7 @@ import org.netquorum.southbound.openflow.SwitchMessage.Port;
  * specification leaves: it executes the commands between two other messages in any order, serves
  * its connections in any order, and executes what it has received from a controller that has died.
  */
-public final class SimulatedSwitch {
+public final class SimulatedSwitch implements SwitchTables.Device {
   private static final ErrorReply IS_SLAVE = new ErrorReply(1, 10);
   private static final ErrorReply TABLE_FULL = new ErrorReply(5, 1);
   private static final ErrorReply STALE_GENERATION = new ErrorReply(11, 0);
@@ -40,7 +47,7 @@ public final class SimulatedSwitch {
 
   private final SimulatedDeployment deployment;
   private final int index;
-  private final SwitchTables tables = new SwitchTables();
+  private final SwitchTables tables;
   private final Map<Integer, Boolean> upByPort = new TreeMap<>();
   private final Map<Integer, ControlConnection> connections = new TreeMap<>();
 
@@ -49,7 +56,6 @@ public final class SimulatedSwitch {
 
   private List<Integer> controllerIds = List.of();
   private long generation = NO_GENERATION;
-  private long marker;
   private long commandNanos = DEFAULT_COMMAND_NANOS;
   private long lastPowerChangeNanos = -1;
   private int connectionCount;
@@ -57,10 +63,17 @@ public final class SimulatedSwitch {
   private boolean paused;
   private boolean busy;
   private boolean tableFull;
+  private long watchedRoundEndMicros = Long.MAX_VALUE;
 
   SimulatedSwitch(SimulatedDeployment deployment, int index) {
     this.deployment = deployment;
     this.index = index;
+    tables = new SwitchTables(deployment.getEvents(), this);
+    // With a lag, rounds take 6 to 30 ms, and every third switch is not Open vSwitch.
+    if (!deployment.getSettings().flowCacheLag().equals(FlowCacheLag.NONE)) {
+      tables.model.setExtraFlowCount(2000 * (1 + index % 5));
+      tables.model.setOpenVSwitchVersion(index % 3 == 2 ? null : SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION);
+    }
   }
 
   public int getIndex() {
@@ -88,7 +101,7 @@ public final class SimulatedSwitch {
         .anyMatch(refusal ->
             refusal.getValue() >= nanos
                 && refusal.getKey().getPriority() > match.getPriority()
-                && SwitchTables.matchesPacket(match, refusal.getKey()));
+                && DataPlane.convertToModel(match).covers(DataPlane.convertToModel(refusal.getKey())));
   }
 
   /** Sets the controllers that the switch dials, and closes its connections to all others. */
@@ -126,7 +139,6 @@ public final class SimulatedSwitch {
     powered = isPowered;
     lastPowerChangeNanos = deployment.getNanos();
     tables.clear();
-    marker = 0;
     generation = NO_GENERATION;
     if (isPowered) {
       closeConnections();
@@ -135,10 +147,24 @@ public final class SimulatedSwitch {
 
   void setPortUp(int port, boolean isUp) {
     upByPort.put(port, isUp);
+    sendAsyncMessage(OpenFlow.PORT_STATUS, OpenFlow.PORT_REASON_MODIFY, new SwitchMessage.PortStatus(new Port(port, isUp), false));
+  }
+
+  @Override
+  public boolean isPortUp(int port) {
+    return powered && upByPort.getOrDefault(port, true);
+  }
+
+  @Override
+  public void transmitPacket(int port, Packet packet) {
+    deployment.getDataPlane().transmitPacket(new PortId(index, port), packet);
+  }
+
+  @Override
+  public void sendAsyncMessage(int type, int reason, SwitchMessage message) {
     connections.values().stream()
-        .filter(connection -> connection.role != Role.SLAVE || connection.reportsPortsAsSlave)
-        .forEach(connection ->
-            connection.sendReply(0, new SwitchMessage.PortStatus(new Port(port, isUp), false)));
+        .filter(connection -> connection.asyncMasks.allowsMessage(type, reason, connection.role == Role.SLAVE))
+        .forEach(connection -> connection.sendReply(0, message));
   }
 
   /** Delivers the reset of a process that has ended, behind the messages that it had sent. */
@@ -195,14 +221,18 @@ public final class SimulatedSwitch {
     }
   }
 
-  private void reportRemoval(FlowRule rule) {
-    connections.values().stream()
-        .filter(connection -> connection.role != Role.SLAVE)
-        .forEach(connection ->
-            connection.sendReply(
-                0,
-                new SwitchMessage.RuleRemoved(
-                    rule.getKey(), rule.cookie(), SwitchMessage.RuleRemoved.Reason.DELETE)));
+  /** Tells the observers when each revalidation round ends, until the flow cache is current. */
+  private void watchRounds() {
+    long endMicros = tables.model.getRoundEndMicros();
+    if (endMicros != Long.MAX_VALUE && endMicros != watchedRoundEndMicros) {
+      watchedRoundEndMicros = endMicros;
+      tables.schedule(
+          endMicros - tables.getTimeMicros(),
+          () -> {
+            deployment.notifyObservers(observer -> observer.onForwardingChanged(index));
+            watchRounds();
+          });
+    }
   }
 
   private record Frame(int xid, ControllerMessage message) {}
@@ -214,7 +244,7 @@ public final class SimulatedSwitch {
     final SimulatedProcess process;
     long lastReceivedNanos = deployment.getNanos();
     Role role = Role.EQUAL;
-    boolean reportsPortsAsSlave = true;
+    final AsyncMasks asyncMasks = new AsyncMasks();
     private final int sourcePort = ++connectionCount;
     private final long openedNanos = deployment.getNanos();
     private final Scheduler controllerThread;
@@ -305,31 +335,15 @@ public final class SimulatedSwitch {
         case ControllerMessage.Request request -> answerRequest(frame.xid(), request);
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
-        case ControllerMessage.EchoReply _, ControllerMessage.PacketOut _ -> {}
-        case ControllerMessage.WriteMarker _ when role == Role.SLAVE ->
+        case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _ when role == Role.SLAVE ->
             sendReply(frame.xid(), IS_SLAVE);
-        case ControllerMessage.WriteMarker write -> marker = write.marker();
-        case ControllerMessage.ListRulePage list ->
-            sendRules(frame.xid(), list.page()::containsRule);
-        case ControllerMessage.CountRulePage count ->
-            sendReply(
-                frame.xid(),
-                new SwitchMessage.RuleCount(
-                    tables.listRules().stream().filter(count.page()::containsRule).count()));
-        case ControllerMessage.CountMeterRules(int meterId) ->
-            sendReply(
-                frame.xid(),
-                new SwitchMessage.MeterRuleCount(
-                    tables.listRules().stream().filter(rule -> rule.meterId() == meterId).count()));
-        case ControllerMessage.ListMeter list ->
-            sendReply(
-                frame.xid(),
-                new SwitchMessage.Meters(
-                    tables.listMeters().stream()
-                        .filter(meter -> meter.meterId() == list.meterId())
-                        .toList(),
-                    true));
+        default -> passToTables(frame.xid(), frame.message());
       }
+    }
+
+    private void passToTables(int xid, ControllerMessage message) {
+      tables.executeMessage(message).forEach(reply -> sendReply(xid, reply));
     }
 
     private void executeCommand(int xid, ControllerMessage.Command command) {
@@ -338,10 +352,14 @@ public final class SimulatedSwitch {
               ? IS_SLAVE
               : tableFull && command instanceof AddRule
                   ? TABLE_FULL
-                  : tables.executeCommand(command, SimulatedSwitch.this::reportRemoval);
+                  : (ErrorReply) tables.executeMessage(command).stream().findFirst().orElse(null);
       if (error == null) {
         deployment.notifyObservers(
             observer -> observer.onCommandExecuted(index, controllerId, role, command));
+        if (!SwitchTables.isStaticCommand(command)) {
+          deployment.notifyObservers(observer -> observer.onForwardingChanged(index));
+          watchRounds();
+        }
       } else {
         if (command instanceof AddRule(FlowRule rule)
             && rule.isDropRule()
@@ -359,13 +377,6 @@ public final class SimulatedSwitch {
                 busy = false;
                 processMessages();
               });
-    }
-
-    private void sendRules(int xid, Predicate<FlowRule> filter) {
-      for (FlowRule rule : tables.listRules().stream().filter(filter).toList()) {
-        sendReply(xid, new SwitchMessage.Rules(List.of(rule), false));
-      }
-      sendReply(xid, new SwitchMessage.Rules(List.of(), true));
     }
 
     private void changeRole(int xid, RoleRequest request) {
@@ -394,9 +405,8 @@ public final class SimulatedSwitch {
       switch (request) {
         case HELLO -> sendReply(xid, new SwitchMessage.Hello(true));
         case HELLO_FAILED -> closeAtSwitch();
-        case DISABLE_SLAVE_PORT_STATUS -> reportsPortsAsSlave = false;
-        case ENABLE_SLAVE_PORT_STATUS -> reportsPortsAsSlave = true;
-        case DESCRIPTION -> sendReply(xid, new SwitchMessage.Description(Dialect.STANDARD));
+        case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
+            asyncMasks.applySetAsync(SwitchTables.encodeMessage(request));
         case FEATURES -> sendReply(xid, new SwitchMessage.Features(index + 1, 0, 254));
         case BARRIER -> sendReply(xid, SwitchMessage.Signal.BARRIER_REPLY);
         case ECHO -> sendReply(xid, SwitchMessage.Signal.ECHO_REPLY);
@@ -421,11 +431,7 @@ public final class SimulatedSwitch {
                     new long[upByPort.size()],
                     0,
                     true));
-        case RULES -> sendRules(xid, _ -> true);
-        case RULE_COUNT, OWN_RULE_COUNT ->
-            sendReply(xid, new SwitchMessage.RuleCount(tables.listRules().size()));
-        case GROUPS -> sendReply(xid, new SwitchMessage.GroupBucketCount((int) marker));
-        case METERS -> sendReply(xid, new SwitchMessage.Meters(tables.listMeters(), true));
+        default -> passToTables(xid, request);
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.Cabling;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -47,6 +49,7 @@ public final class DataPlaneFixture {
   final MeterBurst meterBurst;
   final FlowCacheLag flowCacheLag;
   public final Inventory inventory = createInventory();
+  public final Cabling cabling = new Cabling(this::findDeclaredPeer);
   public final DataPlaneInvariants invariants = new DataPlaneInvariants(this);
   public final List<FakeSwitch> switches = new ArrayList<>();
   public final List<Consumer<FakeController>> log = new ArrayList<>();
@@ -147,6 +150,11 @@ public final class DataPlaneFixture {
         ports.toIntArray(),
         new long[linkCount],
         new int[linkCount]);
+  }
+
+  private PortId findDeclaredPeer(PortId end) {
+    int link = inventory.findLink(end.switchIndex(), end.port());
+    return link < 0 ? null : new PortId(inventory.getTarget(link), inventory.getTargetPort(link));
   }
 
   public FakeController getController(int id) {

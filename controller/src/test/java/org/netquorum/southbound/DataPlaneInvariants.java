@@ -1,5 +1,9 @@
 package org.netquorum.southbound;
 
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Forwarding;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +58,9 @@ public final class DataPlaneInvariants {
 
   void checkCommand(FakeSwitch fake, Role role, Command command) {
     require(role == Role.MASTER, "OnlyMasterWrites", command);
+    if (SwitchTables.isStaticCommand(command)) {
+      return;
+    }
     if (command instanceof AddRule(FlowRule rule) && !rule.match().isMpls() && !rule.isDropRule()) {
       checkNarrowerMatches(fake, rule);
     }
@@ -192,26 +199,20 @@ public final class DataPlaneInvariants {
 
   /** Forwards a packet from {@code ingress}, and returns whether it follows {@code path}. */
   private boolean isDelivered(ReservationRecord record, PathVersion path, FlowRule ingress) {
-    int switchIndex = record.demand().source();
-    FlowRule rule = ingress;
+    SwitchTables tables = fixture.getSwitch(record.demand().source()).tables;
+    Forwarding forwarding = tables.model.traceRule(tables.findModelRule(ingress.getKey()), Lookup.TABLES);
     for (int link : path.links()) {
-      int nextIndex = fixture.inventory.getTarget(link);
-      if (rule.outPort() != nextIndex + 1) {
+      if (forwarding.outputs().size() != 1
+          || forwarding.outputs().getFirst().port() != fixture.inventory.getSourcePort(link)) {
         return false;
       }
-      rule =
-          fixture
-              .getSwitch(nextIndex)
-              .rules
-              .get(FlowMatch.ofLabel(switchIndex + 1, rule.outLabel()));
-      switchIndex = nextIndex;
-      if (rule == null) {
-        return false;
-      }
+      Packet arrival = forwarding.outputs().getFirst().packet().copyForPort(fixture.inventory.getTargetPort(link));
+      forwarding = fixture.getSwitch(fixture.inventory.getTarget(link)).tables.model.tracePacket(arrival, Lookup.TABLES);
     }
     TrafficMatch match = record.demand().match();
-    return rule.outLabel() == 0
-        && rule.outPort() == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
+    return forwarding.outputs().size() == 1
+        && forwarding.outputs().getFirst().packet().getLabelCount() == 0
+        && forwarding.outputs().getFirst().port() == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
   }
 
   /** Every record is settled, and the tables hold exactly the rules and meters of the records. */

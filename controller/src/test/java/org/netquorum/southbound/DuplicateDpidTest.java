@@ -116,7 +116,7 @@ class DuplicateDpidTest {
     original.connect(owner);
     fixture.events.runFor(100);
     clone.generation = original.generation;
-    clone.marker = original.marker + markerOffset;
+    clone.setMarker(original.getMarker() + markerOffset);
     clone.connect(fixture.getController(controllerId));
     fixture.events.runFor(1100);
     assertNeitherIsProgrammed(owner);
@@ -129,7 +129,7 @@ class DuplicateDpidTest {
   void cloneThatHoldsTheNextMarkerFailsTheRepeatedComparison() {
     fixture.events.runFor(2000);
     clone.generation = original.generation;
-    clone.marker = original.marker + 1;
+    clone.setMarker(original.getMarker() + 1);
     clone.connect(fixture.getController(2));
     fixture.events.runFor(1100);
     assertNeitherIsProgrammed(owner);

@@ -1,5 +1,13 @@
 package org.netquorum.southbound;
 
+import org.netquorum.southbound.openflow.MatchField;
+import org.netquorum.switchmodel.SwitchModel;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.AsyncMasks;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.ArrayDeque;
@@ -39,31 +47,47 @@ import org.netquorum.southbound.openflow.TestRules;
 
 /**
  * A switch with the role behaviour of Open vSwitch. It executes the commands between two barriers
- * in reverse order, which OpenFlow allows.
+ * in reverse order, which OpenFlow allows. Its collections of rules and meters are {@link
+ * TableViews}.
  */
-public final class FakeSwitch {
+public final class FakeSwitch implements SwitchTables.Device {
+  private static final long CABLE_DELAY_NANOS = 100_000;
+
   private record Sent(int xid, ControllerMessage message) {}
 
   public final int index;
-  public final Map<FlowMatch, FlowRule> rules = new LinkedHashMap<>();
+  public final SwitchTables tables;
+
+  /** The rules of reservations, at today's priorities. */
+  public final Map<FlowMatch, FlowRule> rules;
 
   /** The IPv4 rules at the priorities of release 0.1.0. */
-  final Map<FlowMatch, FlowRule> legacyRules = new LinkedHashMap<>();
+  final Map<FlowMatch, FlowRule> legacyRules;
 
-  final Map<Integer, Long> meterRates = new TreeMap<>();
-  final Map<Integer, Long> meterBursts = new TreeMap<>();
-  final List<Integer> foreignMeterIds = new ArrayList<>();
-  final List<FlowRule> foreignRules = new ArrayList<>();
-  final Set<Integer> mplsDropPriorities = new TreeSet<>();
+  final Map<Integer, Long> meterRates;
+  final Map<Integer, Long> meterBursts;
+
+  /** The meters that a foreign rule in table 1 uses. */
+  final List<Integer> foreignMeterIds;
+
+  final List<FlowRule> foreignRules;
+  final List<Integer> mplsDropPriorities;
   final Map<Integer, Boolean> upByPort = new TreeMap<>();
+
+  /** The commands that succeeded, without those for static rules. */
   public final List<Command> executed = new ArrayList<>();
+
+  public final List<Command> executedStaticCommands = new ArrayList<>();
   final List<Connection> connections = new ArrayList<>();
   String host = "192.0.2.1";
+
+  /** Open vSwitch has a flow cache. A change applies from the next message on. */
   Dialect dialect = Dialect.STANDARD;
+
+  String openVSwitchVersion = SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION;
   long hardwareAddress;
   long portCreationNanos = -10_000 * MILLISECOND;
   long generation = -1;
-  long marker;
   ErrorReply refusalError = new ErrorReply(5, 1); // OFPFMFC_TABLE_FULL
   Predicate<ControllerMessage> messageLoss = _ -> false;
   int restartCount;
@@ -84,8 +108,12 @@ public final class FakeSwitch {
 
   long replyDelayNanos = MILLISECOND;
 
+
+  /** These two see no command for a static rule. */
   Predicate<Command> refusal = _ -> false;
+
   Runnable commandListener = () -> {};
+  Predicate<Command> staticRefusal = _ -> false;
   private final DataPlaneFixture fixture;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
   private boolean busy;
@@ -94,6 +122,14 @@ public final class FakeSwitch {
   FakeSwitch(DataPlaneFixture fixture, int index) {
     this.fixture = fixture;
     this.index = index;
+    tables = new SwitchTables(fixture.events, this);
+    rules = TableViews.viewRulesByMatch(tables, rule -> rule.getKey().equals(Pipeline.getKey(rule.match())));
+    legacyRules = TableViews.viewRulesByMatch(tables, rule -> !rule.match().isMpls() && rule.priority() == rule.match().getLegacyPriority());
+    meterRates = TableViews.viewMeterRates(tables);
+    meterBursts = TableViews.viewMeterBursts(tables);
+    foreignMeterIds = TableViews.viewRules(tables, rule -> !rule.isOwn() && rule.meterId() != 0, FlowRule::meterId, FakeSwitch::createForeignMeterRule);
+    foreignRules = TableViews.viewRules(tables, rule -> !rule.isOwn(), rule -> rule, rule -> rule);
+    mplsDropPriorities = TableViews.viewRules(tables, Pipeline::isMplsDropRule, FlowRule::priority, Pipeline::createMplsDropRule);
   }
 
   Connection connect(FakeController controller) {
@@ -110,13 +146,8 @@ public final class FakeSwitch {
 
   void restart() {
     List.copyOf(connections).forEach(Connection::close);
-    rules.clear();
-    legacyRules.clear();
-    mplsDropPriorities.clear();
-    meterRates.clear();
-    meterBursts.clear();
+    tables.clear();
     generation = -1;
-    marker = 0;
     restartCount++;
   }
 
@@ -124,74 +155,84 @@ public final class FakeSwitch {
   void revertToLegacyFormat() {
     List.copyOf(connections).forEach(Connection::close);
     meterBursts.clear();
-    rules.values().removeIf(FlowRule::isDropRule);
-    rules.replaceAll((_, rule) -> TestRules.toLegacyRule(rule));
-    for (FlowMatch match : List.copyOf(rules.keySet())) {
-      if (!match.isMpls()) {
-        legacyRules.put(match, rules.remove(match));
+    for (FlowRule rule : tables.listAllRules().stream().filter(FlowRule::isOwn).toList()) {
+      tables.loseRule(rule.getKey());
+      if (!rule.isDropRule() && !SwitchTables.isStaticRule(rule)) {
+        tables.putRule(TestRules.toLegacyRule(rule));
       }
     }
   }
 
-  /** Returns the rule that takes an IPv4 packet, or null. */
+  /** Returns the rule of a reservation that takes an IPv4 packet, or null. */
   FlowRule findRule(int inPort, int vlan, int destinationAddress) {
-    return listRules().stream()
-        .filter(rule -> {
-          FlowMatch match = rule.match();
-          return !match.isMpls()
-              && (match.inPort() == 0 || match.inPort() == inPort)
-              && (match.vlan() == 0 || match.vlan() == vlan)
-              && Integer.numberOfLeadingZeros(match.destinationAddress() ^ destinationAddress)
-                  >= match.destinationPrefixLength();
-        })
-        .max(Comparator.comparingInt(FlowRule::priority))
+    Packet packet =
+        new Packet()
+            .setField(Field.IN_PORT, inPort)
+            .setField(Field.VLAN, vlan)
+            .setField(Field.IPV4_DESTINATION, destinationAddress);
+    return tables.model.tracePacket(packet, Lookup.TABLES).rules().stream()
+        .map(tables::decodeRule)
+        .filter(rule -> rule.isOwn() && !SwitchTables.isStaticRule(rule))
+        .findFirst()
         .orElse(null);
   }
 
+  /** Returns our rules, without the static ones. */
   List<FlowRule> listRules() {
-    return Stream.concat(rules.values().stream(), legacyRules.values().stream()).toList();
+    return tables.listRules();
   }
 
-  private List<FlowRule> listForeignRules() {
-    return Stream.concat(
-            foreignRules.stream(),
-            foreignMeterIds.stream()
-                .map(meterId ->
-                    TestRules.createForeignRule(1, 0, 0, FlowMatch.ANY)
-                        .withInstructions(List.of(new Instruction.Meter(meterId)))))
-        .toList();
+  private static FlowRule createForeignMeterRule(int meterId) {
+    return TestRules.createForeignRule(1, 0, 0, FlowMatch.ANY.withField(MatchField.ofMetadata(meterId, 0xffffffffL)))
+        .withInstructions(List.of(new Instruction.Meter(meterId)));
   }
 
-  private List<FlowRule> selectForeignRules(RulePage page) {
-    return listForeignRules().stream().filter(rule -> page.containsCookie(rule.cookie())).toList();
-  }
-
-  /** Those rules have the cookie of revision 0. */
-  private List<Integer> selectMplsDropPriorities(RulePage page) {
-    return page.containsRule(Pipeline.createDropRule(FlowMatch.ofLabel(0, 0), 0))
-        ? List.copyOf(mplsDropPriorities)
-        : List.of();
-  }
-
+  /** Deletes a reservation's rule, and reports that to the controllers. */
   void removeRule(FlowMatch match) {
-    FlowRule removed = rules.remove(match);
-    if (removed != null) {
-      Runnable report =
-          () ->
-              connections.stream()
-                  .filter(c -> c.role != Role.SLAVE)
-                  .forEach(c ->
-                      c.reply(
-                          0,
-                          new SwitchMessage.RuleRemoved(
-                              removed.getKey(),
-                              removed.cookie(),
-                              SwitchMessage.RuleRemoved.Reason.DELETE)));
-      if (removalDelayNanos == 0) {
-        report.run();
-      } else {
-        fixture.events.schedule(removalDelayNanos, report);
-      }
+    tables.executeMessage(new DeleteRule(Pipeline.getKey(match)));
+  }
+
+  /** Returns the number of buckets of the marker group. */
+  int getMarker() {
+    return ((SwitchMessage.GroupBucketCount) tables.executeMessage(Request.GROUPS).getFirst()).count();
+  }
+
+  void setMarker(int marker) {
+    tables.executeMessage(new ControllerMessage.WriteMarker(marker, getMarker() == 0));
+  }
+
+  @Override
+  public boolean isPortUp(int port) {
+    return upByPort.getOrDefault(port, true);
+  }
+
+  @Override
+  public void transmitPacket(int port, Packet packet) {
+    PortId sender = new PortId(index, port);
+    if (fixture.cabling.carriesPacket(sender, packet)) {
+      PortId end = fixture.cabling.getPeer(sender);
+      FakeSwitch receiver = fixture.getSwitch(end.switchIndex());
+      fixture.events.schedule(
+          CABLE_DELAY_NANOS,
+          () -> {
+            if (receiver.isPortUp(end.port())) {
+              receiver.tables.model.receivePacket(packet.copyForPort(end.port()));
+            }
+          });
+    }
+  }
+
+  @Override
+  public void sendAsyncMessage(int type, int reason, SwitchMessage message) {
+    Runnable report =
+        () ->
+            connections.stream()
+                .filter(c -> c.asyncMasks.allowsMessage(type, reason, c.role == Role.SLAVE))
+                .forEach(c -> c.reply(0, message));
+    if (type == OpenFlow.FLOW_REMOVED && removalDelayNanos > 0) {
+      fixture.events.schedule(removalDelayNanos, report);
+    } else {
+      report.run();
     }
   }
 
@@ -201,9 +242,7 @@ public final class FakeSwitch {
   }
 
   void sendPortStatus(Port port) {
-    connections.stream()
-        .filter(c -> c.role != Role.SLAVE || !c.mutedAsSlave)
-        .forEach(c -> c.reply(0, new SwitchMessage.PortStatus(port, false)));
+    sendAsyncMessage(OpenFlow.PORT_STATUS, OpenFlow.PORT_REASON_MODIFY, new SwitchMessage.PortStatus(port, false));
   }
 
   public void setSilent(boolean silent) {
@@ -218,47 +257,20 @@ public final class FakeSwitch {
   }
 
   private ErrorReply execute(Command command) {
-    if (refusal.test(command)) {
+    boolean isStatic = SwitchTables.isStaticCommand(command);
+    if ((isStatic ? staticRefusal : refusal).test(command)) {
       return refusalError;
     }
-    switch (command) {
-      case AddRule(FlowRule rule) when Pipeline.isMplsDropRule(rule) ->
-          mplsDropPriorities.add(rule.priority());
-      case AddRule(FlowRule rule) -> {
-        if (rule.meterId() != 0 && !meterRates.containsKey(rule.meterId())) {
-          return new ErrorReply(12, 2);
-        }
-        (rule.priority() != rule.match().getPriority() ? legacyRules : rules)
-            .put(rule.match(), rule);
-      }
-      case DeleteRule(FlowKey key) when key.match().equals(FlowMatch.ANY_MPLS) ->
-          mplsDropPriorities.remove(key.priority());
-      case DeleteRule(FlowKey key) when key.priority() != key.match().getPriority() ->
-          legacyRules.remove(key.match());
-      case DeleteRule(FlowKey key) -> removeRule(key.match());
-      case AddMeter(int meterId, long rateKbps, long burstKilobits) -> {
-        if (meterRates.putIfAbsent(meterId, rateKbps) != null) {
-          return new ErrorReply(12, 1);
-        }
-        meterBursts.put(meterId, burstKilobits);
-      }
-      case ModifyMeter(int meterId, long rateKbps, long burstKilobits) -> {
-        if (meterRates.replace(meterId, rateKbps) == null) {
-          return new ErrorReply(12, 3);
-        }
-        meterBursts.put(meterId, burstKilobits);
-      }
-      case DeleteMeter(int meterId) -> {
-        meterRates.remove(meterId);
-        meterBursts.remove(meterId);
-        legacyRules.values().removeIf(rule -> rule.meterId() == meterId);
-        rules.values().removeIf(rule -> rule.meterId() == meterId);
-      }
-      case ControllerMessage.DeleteForeignRule delete ->
-          foreignRules.removeIf(rule -> rule.getKey().equals(delete.key()));
+    List<SwitchMessage> errors = tables.executeMessage(command);
+    if (!errors.isEmpty()) {
+      return (ErrorReply) errors.getFirst();
     }
-    executed.add(command);
-    commandListener.run();
+    if (isStatic) {
+      executedStaticCommands.add(command);
+    } else {
+      executed.add(command);
+      commandListener.run();
+    }
     return null;
   }
 
@@ -270,6 +282,7 @@ public final class FakeSwitch {
     private final long epochAtConnect = fixture.getVisibleEpoch(index);
     private final int sourcePort = ++connectionCount;
     private List<Sent> buffered = new ArrayList<>();
+    private final AsyncMasks asyncMasks = new AsyncMasks();
     private Handler handler;
     private boolean closed;
 
@@ -335,41 +348,17 @@ public final class FakeSwitch {
       if (closed || messageLoss.test(message)) {
         return;
       }
+      tables.model.setOpenVSwitchVersion(dialect == Dialect.OPEN_VSWITCH ? openVSwitchVersion : null);
       switch (message) {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
-        case ControllerMessage.EchoReply _, ControllerMessage.PacketOut _ -> {}
-        case ControllerMessage.WriteMarker write -> {
-          if (role == Role.SLAVE) {
+        case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _ when role == Role.SLAVE ->
             reply(xid, new ErrorReply(1, 10));
-          } else if (write.addsGroup() == (marker == 0)) {
-            marker = write.marker();
-          } else {
-            reply(xid, new ErrorReply(6, write.addsGroup() ? 0 : 8));
-          }
-        }
         case ControllerMessage.ListRulePage(RulePage page) -> {
           listingCount += (int) page.cookie() == 0 ? 1 : 0;
-          replyWithRules(
-              xid, page::containsRule, selectForeignRules(page), selectMplsDropPriorities(page));
+          passToTables(xid, message);
         }
-        case ControllerMessage.CountRulePage(RulePage page) ->
-            reply(
-                xid,
-                new SwitchMessage.RuleCount(
-                    listRules().stream().filter(page::containsRule).count()
-                        + selectMplsDropPriorities(page).size()
-                        + selectForeignRules(page).size()));
-        case ControllerMessage.CountMeterRules(int meterId) ->
-            reply(
-                xid,
-                new SwitchMessage.MeterRuleCount(
-                    listRules().stream().filter(rule -> rule.meterId() == meterId).count()
-                        + listForeignRules().stream()
-                            .filter(rule -> rule.meterId() == meterId)
-                            .count()));
-        case ControllerMessage.ListMeter list ->
-            replyWithMeters(xid, meterId -> meterId == list.meterId());
         case Command command -> {
           ErrorReply error = role == Role.SLAVE ? new ErrorReply(1, 10) : execute(command);
           if (error == null) {
@@ -387,6 +376,7 @@ public final class FakeSwitch {
                 });
           }
         }
+        default -> passToTables(xid, message);
       }
     }
 
@@ -411,42 +401,35 @@ public final class FakeSwitch {
       reply(xid, new SwitchMessage.RoleReply(role, generation));
     }
 
-    private void replyWithRules(
-        int xid, Predicate<FlowRule> filter, List<FlowRule> foreign, List<Integer> dropPriorities) {
-      List<FlowRule> listed = listRules().stream().filter(filter).toList();
-      maxListedCount = Math.max(maxListedCount, listed.size() + foreign.size());
-      for (FlowRule rule : listed) {
-        reply(xid, new SwitchMessage.Rules(List.of(rule), false));
+    private void passToTables(int xid, ControllerMessage message) {
+      int listedCount = 0;
+      for (SwitchMessage part : tables.executeMessage(message)) {
+        listedCount +=
+            switch (part) {
+              case SwitchMessage.Rules listing -> listing.rules().size();
+              case SwitchMessage.Meters listing -> listing.meters().size();
+              default -> 0;
+            };
+        reply(xid, part);
       }
-      reply(
-          xid,
-          new SwitchMessage.Rules(
-              Stream.concat(
-                      foreign.stream(), dropPriorities.stream().map(Pipeline::createMplsDropRule))
-                  .toList(),
-              true));
-    }
-
-    private void replyWithMeters(int xid, Predicate<Integer> filter) {
-      List<SwitchMessage.Meter> meters =
-          meterRates.keySet().stream()
-              .filter(filter)
-              .map(meterId ->
-                  new SwitchMessage.Meter(
-                      meterId, meterRates.get(meterId), meterBursts.getOrDefault(meterId, 0L)))
-              .toList();
-      maxListedCount = Math.max(maxListedCount, meters.size());
-      reply(xid, new SwitchMessage.Meters(meters, true));
+      maxListedCount = Math.max(maxListedCount, listedCount);
     }
 
     private void answer(int xid, Request request) {
       switch (request) {
         case HELLO -> reply(xid, new SwitchMessage.Hello(true));
         case HELLO_FAILED -> close();
-        case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
-            mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
-        case DESCRIPTION ->
-            reply(xid, refusesDescription ? refusalError : new SwitchMessage.Description(dialect));
+        case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS -> {
+          mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
+          asyncMasks.applySetAsync(SwitchTables.encodeMessage(request));
+        }
+        case DESCRIPTION -> {
+          if (refusesDescription) {
+            reply(xid, refusalError);
+          } else {
+            passToTables(xid, request);
+          }
+        }
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0, 254));
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {
@@ -489,17 +472,9 @@ public final class FakeSwitch {
         }
         case RULES -> {
           listingCount++;
-          replyWithRules(xid, _ -> true, listForeignRules(), List.copyOf(mplsDropPriorities));
+          passToTables(xid, request);
         }
-        case RULE_COUNT ->
-            reply(
-                xid,
-                new SwitchMessage.RuleCount(
-                    listRules().size() + mplsDropPriorities.size() + listForeignRules().size()));
-        case OWN_RULE_COUNT ->
-            reply(xid, new SwitchMessage.RuleCount(listRules().size() + mplsDropPriorities.size()));
-        case GROUPS -> reply(xid, new SwitchMessage.GroupBucketCount((int) marker));
-        case METERS -> replyWithMeters(xid, _ -> true);
+        default -> passToTables(xid, request);
       }
     }
   }

@@ -17,7 +17,7 @@ import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 
 /**
- * After every switch command, no packet loops, and a packet that leaves the network does so at the
+ * After every switch command and revalidation round, no packet loops, and a packet that leaves the network does so at the
  * egress of a reserve with its match. The packets of one reservation always leave at the same
  * egress.
  */
@@ -46,8 +46,7 @@ public final class CorrectEgress implements DeploymentObserver {
   }
 
   @Override
-  public void onCommandExecuted(
-      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+  public void onForwardingChanged(int switchIndex) {
     for (SimulatedSwitch source : dataPlane.getSwitches()) {
       for (PacketTrace trace : dataPlane.traceIngressRules(source)) {
         boolean isCorrect =
@@ -60,8 +59,8 @@ public final class CorrectEgress implements DeploymentObserver {
             isCorrect,
             this,
             () ->
-                "after %s on s%d, a packet from s%d takes %s"
-                    .formatted(command, switchIndex, source.getIndex(), trace));
+                "after a change on s%d, a packet from s%d takes %s"
+                    .formatted(switchIndex, source.getIndex(), trace));
       }
     }
   }

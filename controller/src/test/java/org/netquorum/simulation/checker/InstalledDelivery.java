@@ -94,8 +94,7 @@ public final class InstalledDelivery implements DeploymentObserver {
   }
 
   @Override
-  public void onCommandExecuted(
-      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+  public void onForwardingChanged(int switchIndex) {
     for (SimulatedSwitch source : dataPlane.getSwitches()) {
       dataPlane.traceIngressRules(source).stream()
           .filter(trace -> trace.result() == PacketTrace.Result.DELIVERED)

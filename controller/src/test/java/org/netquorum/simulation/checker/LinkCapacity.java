@@ -1,5 +1,6 @@
 package org.netquorum.simulation.checker;
 
+import org.netquorum.switchmodel.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +46,19 @@ public final class LinkCapacity implements DeploymentObserver {
   }
 
   @Override
-  public void onCommandExecuted(
-      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+  public void onForwardingChanged(int switchIndex) {
     checkMeters();
   }
 
   private void checkMeters() {
+    checkMeters(Lookup.TABLES);
+    checkMeters(Lookup.CACHE);
+  }
+
+  private void checkMeters(Lookup lookup) {
     Map<Integer, List<PacketTrace>> tracesByDirection = new TreeMap<>();
     for (SimulatedSwitch source : dataPlane.getSwitches()) {
-      for (PacketTrace trace : dataPlane.traceIngressRules(source)) {
+      for (PacketTrace trace : dataPlane.traceIngressRules(source, lookup)) {
         trace
             .directions()
             .forEach(direction ->
