@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.switchmodel.Packet;
 import org.netquorum.switchmodel.PortId;
 import org.netquorum.switchmodel.Lookup;
@@ -160,8 +161,8 @@ public final class DataPlaneInvariants {
   }
 
   private List<FlowRule> findIngressRules(ReservationRecord record) {
-    return fixture.getSwitch(record.demand().source()).rules.values().stream()
-        .filter(rule -> rule.createdRevision() == record.createdRevision() && rule.meterId() != 0)
+    return fixture.getSwitch(record.demand().source()).tables.streamRules()
+        .filter(rule -> rule.createdRevision() == record.createdRevision() && rule.meterId() != 0 && rule.priority() == rule.match().getPriority())
         .toList();
   }
 
@@ -207,12 +208,22 @@ public final class DataPlaneInvariants {
         return false;
       }
       Packet arrival = forwarding.outputs().getFirst().packet().copyForPort(fixture.inventory.getTargetPort(link));
-      forwarding = fixture.getSwitch(fixture.inventory.getTarget(link)).tables.model.tracePacket(arrival, Lookup.TABLES);
+      forwarding = forwardPacket(fixture.getSwitch(fixture.inventory.getTarget(link)).tables, arrival);
     }
     TrafficMatch match = record.demand().match();
     return forwarding.outputs().size() == 1
         && forwarding.outputs().getFirst().packet().getLabelCount() == 0
         && forwarding.outputs().getFirst().port() == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
+  }
+
+  /** A foreign rule that outranks a hop rule is a fault of the switch, so the hop rule counts. */
+  private static Forwarding forwardPacket(SwitchTables tables, Packet packet) {
+    Forwarding forwarding = tables.model.tracePacket(packet, Lookup.TABLES);
+    if (forwarding.rules().isEmpty() || FlowRule.isOwnCookie(forwarding.rules().getFirst().cookie)) {
+      return forwarding;
+    }
+    var hopRule = tables.findModelRule(Pipeline.getKey(FlowMatch.ofLabel(packet.getInPort(), packet.getLabel(0))));
+    return hopRule == null ? forwarding : tables.model.traceRule(hopRule, Lookup.TABLES);
   }
 
   /** Every record is settled, and the tables hold exactly the rules and meters of the records. */

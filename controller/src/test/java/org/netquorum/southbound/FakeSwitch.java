@@ -123,8 +123,8 @@ public final class FakeSwitch implements SwitchTables.Device {
     this.fixture = fixture;
     this.index = index;
     tables = new SwitchTables(fixture.events, this);
-    rules = TableViews.viewRulesByMatch(tables, rule -> rule.getKey().equals(Pipeline.getKey(rule.match())));
-    legacyRules = TableViews.viewRulesByMatch(tables, rule -> !rule.match().isMpls() && rule.priority() == rule.match().getLegacyPriority());
+    rules = TableViews.viewRulesByMatch(tables, FlowMatch::getPriority);
+    legacyRules = TableViews.viewRulesByMatch(tables, match -> match.isMpls() ? -1 : match.getLegacyPriority());
     meterRates = TableViews.viewMeterRates(tables);
     meterBursts = TableViews.viewMeterBursts(tables);
     foreignMeterIds = TableViews.viewRules(tables, rule -> !rule.isOwn() && rule.meterId() != 0, FlowRule::meterId, FakeSwitch::createForeignMeterRule);

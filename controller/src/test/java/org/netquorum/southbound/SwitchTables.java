@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ public final class SwitchTables implements SwitchHost {
     void sendAsyncMessage(int type, int reason, SwitchMessage message);
   }
 
+  private record Entry(org.netquorum.switchmodel.FlowRule modelRule, FlowRule rule, boolean isOnPath) {}
+
   private static final int METER_FLAG_KBPS = 1;
   private static final int METER_FLAG_BURST = 4;
 
@@ -50,7 +53,7 @@ public final class SwitchTables implements SwitchHost {
   private final Map<org.netquorum.switchmodel.FlowRule, FlowRule> decodedRules = new WeakHashMap<>();
 
   /** The model's rules in the order of their first addition. */
-  private final Map<FlowKey, org.netquorum.switchmodel.FlowRule> rulesByKey = new LinkedHashMap<>();
+  private final Map<FlowKey, Entry> rulesByKey = new LinkedHashMap<>();
 
   private boolean isMuted;
 
@@ -113,23 +116,28 @@ public final class SwitchTables implements SwitchHost {
 
   /** Returns the rules of all writers and tables. */
   public List<FlowRule> listAllRules() {
-    return rulesByKey.values().stream().map(this::decodeRule).toList();
+    return rulesByKey.values().stream().map(Entry::rule).toList();
   }
 
   /** Returns our rules, without the static ones. */
   public List<FlowRule> listRules() {
-    return listAllRules().stream().filter(rule -> rule.isOwn() && !isStaticRule(rule)).toList();
+    return streamRules().toList();
+  }
+
+  Stream<FlowRule> streamRules() {
+    return rulesByKey.values().stream().filter(Entry::isOnPath).map(Entry::rule);
   }
 
   /** Returns null if the switch has no such rule. */
   public FlowRule findRule(FlowKey key) {
-    var rule = rulesByKey.get(key);
-    return rule == null ? null : decodeRule(rule);
+    Entry entry = rulesByKey.get(key);
+    return entry == null ? null : entry.rule();
   }
 
   /** Returns the model's entry for {@code key}, or null. */
   public org.netquorum.switchmodel.FlowRule findModelRule(FlowKey key) {
-    return rulesByKey.get(key);
+    Entry entry = rulesByKey.get(key);
+    return entry == null ? null : entry.modelRule();
   }
 
   public List<SwitchMessage.Meter> listMeters() {
@@ -153,7 +161,7 @@ public final class SwitchTables implements SwitchHost {
   public void loseRule(FlowKey key) {
     if (rulesByKey.containsKey(key)) {
       isMuted = true;
-      model.deleteRule(rulesByKey.get(key));
+      model.deleteRule(findModelRule(key));
       isMuted = false;
     }
   }
@@ -210,7 +218,8 @@ public final class SwitchTables implements SwitchHost {
 
   @Override
   public void onRuleAdded(org.netquorum.switchmodel.FlowRule rule) {
-    rulesByKey.put(decodeRule(rule).getKey(), rule);
+    FlowRule decoded = decodeRule(rule);
+    rulesByKey.put(decoded.getKey(), new Entry(rule, decoded, decoded.isOwn() && !isStaticRule(decoded)));
   }
 
   @Override

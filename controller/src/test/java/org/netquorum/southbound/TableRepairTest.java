@@ -112,7 +112,7 @@ class TableRepairTest {
     for (long index = 0; index < 3000; index++) {
       int priority = index == 1234 ? 50_000 : 100;
       source.foreignRules.add(
-          TestRules.createForeignRule(0, priority, index << cookieShift, FlowMatch.ANY));
+          TestRules.createForeignRule(0, priority, index << cookieShift, index == 1234 ? FlowMatch.ANY : FlowMatch.ANY.withInPort(100 + (int) index)));
     }
     fixture.events.runFor(5500);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
@@ -120,9 +120,8 @@ class TableRepairTest {
     int listingCount = source.listingCount;
     fixture.events.runFor(20_000);
     assertEquals(listingCount, source.listingCount);
-    assertEquals(
-        List.of(new AddRule(Pipeline.createMplsDropRule(39_999))),
-        source.executed.subList(commandCount, source.executed.size()));
+    assertEquals(List.of(Pipeline.MPLS_DROP_PRIORITY), source.mplsDropPriorities);
+    assertEquals(commandCount, source.executed.size());
   }
 
   @Test
@@ -131,7 +130,7 @@ class TableRepairTest {
     awaitConvergence();
     source.replyDelayNanos = 60 * MILLISECOND;
     for (int index = 0; index < 6000; index++) {
-      source.foreignRules.add(TestRules.createForeignRule(0, 100, 1 + index / 300, FlowMatch.ANY));
+      source.foreignRules.add(TestRules.createForeignRule(0, 100, 1 + index / 300, FlowMatch.ANY.withInPort(100 + index)));
     }
     source.foreignRules.add(TestRules.createForeignRule(0, 50_000, 0x77777, FlowMatch.ANY));
     fixture.events.runFor(10_000);

@@ -1,5 +1,8 @@
 package org.netquorum.southbound;
 
+import java.util.function.ToIntFunction;
+import org.netquorum.southbound.openflow.FlowKey;
+import java.util.stream.Stream;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
@@ -16,7 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.SwitchMessage.Meter;
+import org.netquorum.switchmodel.Meter;
 
 /**
  * Collections that read and write the tables of a switch. They store nothing, and a change through
@@ -25,18 +28,20 @@ import org.netquorum.southbound.openflow.SwitchMessage.Meter;
 final class TableViews {
   private TableViews() {}
 
-  /** Returns the rules of {@link SwitchTables#listRules} that pass {@code filter}, by match. */
-  static Map<FlowMatch, FlowRule> viewRulesByMatch(SwitchTables tables, Predicate<FlowRule> filter) {
-    return new MapView<>(
-        () -> indexElements(tables.listRules().stream().filter(filter).toList(), FlowRule::match, rule -> rule),
+  /** Returns the rules of {@link SwitchTables#listRules} that have the priority of their match. */
+  static Map<FlowMatch, FlowRule> viewRulesByMatch(SwitchTables tables, ToIntFunction<FlowMatch> getPriority) {
+    return new MapView<FlowMatch, FlowRule>(
+        () -> tables.streamRules().filter(rule -> rule.priority() == getPriority.applyAsInt(rule.match())).map(rule -> Map.entry(rule.match(), rule)),
+        match -> tables.findRule(new FlowKey(0, getPriority.applyAsInt(match), match)),
         (_, rule) -> tables.putRule(rule),
         entry -> tables.loseRule(entry.getValue().getKey()));
   }
 
   /** Removing an entry deletes the meter, and so its rules. */
   static Map<Integer, Long> viewMeterRates(SwitchTables tables) {
-    return new MapView<>(
-        () -> indexElements(tables.listMeters(), Meter::meterId, Meter::rateKbps),
+    return new MapView<Integer, Long>(
+        () -> tables.listMeters().stream().map(meter -> Map.entry(meter.meterId(), meter.rateKbps())),
+        meterId -> tables.model.findMeter(meterId) instanceof Meter meter ? meter.getRateKbps() : null,
         (meterId, rateKbps) -> {
           var meter = tables.model.findMeter(meterId);
           tables.putMeter(meterId, rateKbps, meter == null ? 0 : meter.getBurstKilobits());
@@ -48,11 +53,9 @@ final class TableViews {
   static Map<Integer, Long> viewMeterBursts(SwitchTables tables) {
     BiConsumer<Integer, Long> writer =
         (meterId, kilobits) -> tables.putMeter(meterId, tables.model.findMeter(meterId).getRateKbps(), kilobits);
-    return new MapView<>(
-        () -> indexElements(
-            tables.listMeters().stream().filter(meter -> meter.burstKilobits() != 0).toList(),
-            Meter::meterId,
-            Meter::burstKilobits),
+    return new MapView<Integer, Long>(
+        () -> tables.listMeters().stream().filter(meter -> meter.burstKilobits() != 0).map(meter -> Map.entry(meter.meterId(), meter.burstKilobits())),
+        meterId -> tables.model.findMeter(meterId) instanceof Meter meter && meter.getBurstKilobits() != 0 ? meter.getBurstKilobits() : null,
         writer,
         entry -> writer.accept(entry.getKey(), 0L));
   }
@@ -90,21 +93,28 @@ final class TableViews {
     };
   }
 
-  private static <E, K, V> Map<K, V> indexElements(List<E> elements, Function<E, K> toKey, Function<E, V> toValue) {
-    Map<K, V> index = new LinkedHashMap<>();
-    elements.forEach(element -> index.put(toKey.apply(element), toValue.apply(element)));
-    return index;
-  }
-
   private static final class MapView<K, V> extends AbstractMap<K, V> {
-    private final Supplier<Map<K, V>> reader;
+    private final Supplier<Stream<Entry<K, V>>> reader;
+    private final Function<K, V> finder;
     private final BiConsumer<K, V> writer;
     private final Consumer<Entry<K, V>> remover;
 
-    MapView(Supplier<Map<K, V>> reader, BiConsumer<K, V> writer, Consumer<Entry<K, V>> remover) {
+    MapView(Supplier<Stream<Entry<K, V>>> reader, Function<K, V> finder, BiConsumer<K, V> writer, Consumer<Entry<K, V>> remover) {
       this.reader = reader;
+      this.finder = finder;
       this.writer = writer;
       this.remover = remover;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public V get(Object key) {
+      return finder.apply((K) key);
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return get(key) != null;
     }
 
     @Override
@@ -116,12 +126,14 @@ final class TableViews {
 
     @Override
     public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
-      reader.get().forEach((key, value) -> writer.accept(key, function.apply(key, value)));
+      for (Entry<K, V> entry : reader.get().toList()) {
+        writer.accept(entry.getKey(), function.apply(entry.getKey(), entry.getValue()));
+      }
     }
 
     @Override
     public void clear() {
-      reader.get().entrySet().forEach(remover);
+      reader.get().toList().forEach(remover);
     }
 
     @Override
@@ -129,12 +141,12 @@ final class TableViews {
       return new AbstractSet<>() {
         @Override
         public int size() {
-          return reader.get().size();
+          return (int) reader.get().count();
         }
 
         @Override
         public Iterator<Entry<K, V>> iterator() {
-          Iterator<Entry<K, V>> entries = reader.get().entrySet().iterator();
+          Iterator<Entry<K, V>> entries = reader.get().toList().iterator();
           return new Iterator<>() {
             private Entry<K, V> current;
 

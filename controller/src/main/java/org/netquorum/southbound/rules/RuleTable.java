@@ -43,8 +43,6 @@ public final class RuleTable {
       StaticRuleSet staticRules,
       boolean hasOmittedRules) {}
 
-  private static final boolean WRITES_STATIC_RULES = false;
-
   private final int switchIndex;
   private final SwitchContext context;
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
@@ -154,9 +152,7 @@ public final class RuleTable {
     graphRevision = inventory.getGraphRevision();
     return getStaticRules()
         .setRules(
-            !WRITES_STATIC_RULES
-                ? List.of()
-                : StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
+            StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
   }
 
   /**
