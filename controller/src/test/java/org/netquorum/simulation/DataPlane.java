@@ -1,14 +1,5 @@
 package org.netquorum.simulation;
 
-import java.util.stream.Stream;
-import org.netquorum.southbound.SwitchTables;
-import org.netquorum.switchmodel.PortId;
-import org.netquorum.switchmodel.Packet;
-import org.netquorum.switchmodel.OpenFlow;
-import org.netquorum.switchmodel.Lookup;
-import org.netquorum.switchmodel.Forwarding;
-import org.netquorum.switchmodel.Field;
-import org.netquorum.switchmodel.Cabling;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,13 +10,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.Match;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.Topology;
+import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.switchmodel.Cabling;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.Forwarding;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.PortId;
 
 /**
  * The switches and the links between them. Direction {@code 2 * i} leads from the source of link
@@ -95,7 +95,8 @@ public final class DataPlane {
   /** Connects two ports that the topology lacks, and reports them as up. */
   public void addCable(PortId first, PortId second) {
     cabling.addCable(first, second);
-    Stream.of(first, second).forEach(end -> getSwitch(end.switchIndex()).setPortUp(end.port(), true));
+    Stream.of(first, second)
+        .forEach(end -> getSwitch(end.switchIndex()).setPortUp(end.port(), true));
   }
 
   /** Has the far end receive {@code packet} after the delay of the sender's link. */
@@ -104,13 +105,15 @@ public final class DataPlane {
       PortId end = cabling.getPeer(sender);
       SimulatedSwitch receiver = getSwitch(end.switchIndex());
       Integer direction = directionsByPort.get(sender);
-      receiver.getTables().schedule(
-          direction == null ? DEFAULT_DELAY_MICROS : getLink(direction / 2).getDelayUs(),
-          () -> {
-            if (receiver.isPortUp(end.port())) {
-              receiver.getTables().model.receivePacket(packet.copyForPort(end.port()));
-            }
-          });
+      receiver
+          .getTables()
+          .schedule(
+              direction == null ? DEFAULT_DELAY_MICROS : getLink(direction / 2).getDelayUs(),
+              () -> {
+                if (receiver.isPortUp(end.port())) {
+                  receiver.getTables().model.receivePacket(packet.copyForPort(end.port()));
+                }
+              });
     }
   }
 
@@ -208,12 +211,14 @@ public final class DataPlane {
   /** Returns the route from each rule of {@code source} that takes packets from an access port. */
   public List<PacketTrace> traceIngressRules(SimulatedSwitch source, Lookup lookup) {
     SwitchTables tables = source.getTables();
-    return (lookup == Lookup.CACHE ? tables.model.listCachedRules() : tables.model.listRules()).stream()
-        .filter(rule ->
-            !directionsByPort.containsKey(new PortId(source.getIndex(), (int) rule.match.getValue(Field.IN_PORT)))
-                && !SwitchTables.isStaticRule(tables.decodeRule(rule)))
-        .map(rule -> followPacket(source.getIndex(), tables.model.traceRule(rule, lookup)))
-        .toList();
+    return (lookup == Lookup.CACHE ? tables.model.listCachedRules() : tables.model.listRules())
+        .stream()
+            .filter(rule ->
+                !directionsByPort.containsKey(
+                        new PortId(source.getIndex(), (int) rule.match.getValue(Field.IN_PORT)))
+                    && !SwitchTables.isStaticRule(tables.decodeRule(rule)))
+            .map(rule -> followPacket(source.getIndex(), tables.model.traceRule(rule, lookup)))
+            .toList();
   }
 
   /**
@@ -224,7 +229,8 @@ public final class DataPlane {
   public PacketTrace tracePacket(Reservation reservation) {
     int source = getSwitchIndex(reservation.getSource());
     Packet packet = convertToModel(getIngressMatch(reservation)).createPacket();
-    return followPacket(source, getSwitch(source).getTables().model.tracePacket(packet, Lookup.CACHE));
+    return followPacket(
+        source, getSwitch(source).getTables().model.tracePacket(packet, Lookup.CACHE));
   }
 
   public boolean isDelivered(Reservation reservation, PacketTrace trace) {
@@ -256,12 +262,18 @@ public final class DataPlane {
     var converted =
         org.netquorum.switchmodel.FlowMatch.ANY
             .withField(Field.IN_PORT, match.inPort(), match.inPort() == 0 ? 0 : -1)
-            .withField(Field.VLAN, match.vlan() | OpenFlow.VLAN_PRESENT, match.vlan() == 0 ? 0 : -1);
+            .withField(
+                Field.VLAN, match.vlan() | OpenFlow.VLAN_PRESENT, match.vlan() == 0 ? 0 : -1);
     return match.isMpls()
-        ? converted.withField(Field.ETHER_TYPE, OpenFlow.ETHER_TYPE_MPLS).withField(Field.MPLS_LABEL, match.label())
+        ? converted
+            .withField(Field.ETHER_TYPE, OpenFlow.ETHER_TYPE_MPLS)
+            .withField(Field.MPLS_LABEL, match.label())
         : converted
             .withField(Field.ETHER_TYPE, OpenFlow.ETHER_TYPE_IPV4)
-            .withField(Field.IPV4_DESTINATION, match.destinationAddress(), -1L << (32 - match.destinationPrefixLength()));
+            .withField(
+                Field.IPV4_DESTINATION,
+                match.destinationAddress(),
+                -1L << (32 - match.destinationPrefixLength()));
   }
 
   private PacketTrace followPacket(int sourceIndex, Forwarding ingress) {
@@ -278,7 +290,10 @@ public final class DataPlane {
       if (visitedSwitches.get(switchIndex)) {
         result = PacketTrace.Result.LOOP;
       } else if (output == null) {
-        result = findReservationRule(switchIndex, forwarding) == null ? PacketTrace.Result.TABLE_MISS : PacketTrace.Result.DROP_RULE;
+        result =
+            findReservationRule(switchIndex, forwarding) == null
+                ? PacketTrace.Result.TABLE_MISS
+                : PacketTrace.Result.DROP_RULE;
       } else if ((direction == null) != (output.packet().getLabelCount() == 0)) {
         result = PacketTrace.Result.WRONG_ENCAPSULATION;
       } else if (direction == null) {
@@ -288,13 +303,22 @@ public final class DataPlane {
         directions.add(direction);
         PortId arrival = cabling.getPeer(sender);
         switchIndex = arrival.switchIndex();
-        forwarding = getSwitch(switchIndex).getTables().model.tracePacket(output.packet().copyForPort(arrival.port()), Lookup.TABLES);
+        forwarding =
+            getSwitch(switchIndex)
+                .getTables()
+                .model
+                .tracePacket(output.packet().copyForPort(arrival.port()), Lookup.TABLES);
       }
     }
     FlowRule ingressRule = findReservationRule(sourceIndex, ingress);
     long rateKbps = ingress.meter() == null ? Integer.MAX_VALUE : ingress.meter().getRateKbps();
     return new PacketTrace(
-        result, ingressRule, ingressRule == null ? 0 : rateKbps, directions, switchIndex, output == null ? 0 : output.port());
+        result,
+        ingressRule,
+        ingressRule == null ? 0 : rateKbps,
+        directions,
+        switchIndex,
+        output == null ? 0 : output.port());
   }
 
   private FlowRule findReservationRule(int switchIndex, Forwarding forwarding) {

@@ -1,12 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.FlowCacheLag;
-import org.netquorum.southbound.SwitchTables;
-import org.netquorum.switchmodel.SwitchModel;
-import org.netquorum.switchmodel.PortId;
-import org.netquorum.switchmodel.Packet;
-import org.netquorum.switchmodel.OpenFlow;
-import org.netquorum.switchmodel.AsyncMasks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,15 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.Southbound;
+import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
-import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
@@ -30,6 +23,11 @@ import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
+import org.netquorum.switchmodel.AsyncMasks;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.SwitchModel;
 
 /**
  * An OpenFlow 1.3 switch with the role behavior of Open vSwitch. It uses the freedom that the
@@ -72,7 +70,8 @@ public final class SimulatedSwitch implements SwitchTables.Device {
     // With a lag, rounds take 6 to 30 ms, and every third switch is not Open vSwitch.
     if (!deployment.getSettings().flowCacheLag().equals(FlowCacheLag.NONE)) {
       tables.model.setExtraFlowCount(2000 * (1 + index % 5));
-      tables.model.setOpenVSwitchVersion(index % 3 == 2 ? null : SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION);
+      tables.model.setOpenVSwitchVersion(
+          index % 3 == 2 ? null : SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION);
     }
   }
 
@@ -101,7 +100,8 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         .anyMatch(refusal ->
             refusal.getValue() >= nanos
                 && refusal.getKey().getPriority() > match.getPriority()
-                && DataPlane.convertToModel(match).covers(DataPlane.convertToModel(refusal.getKey())));
+                && DataPlane.convertToModel(match)
+                    .covers(DataPlane.convertToModel(refusal.getKey())));
   }
 
   /** Sets the controllers that the switch dials, and closes its connections to all others. */
@@ -147,7 +147,15 @@ public final class SimulatedSwitch implements SwitchTables.Device {
 
   void setPortUp(int port, boolean isUp) {
     upByPort.put(port, isUp);
-    sendAsyncMessage(OpenFlow.PORT_STATUS, OpenFlow.PORT_REASON_MODIFY, new SwitchMessage.PortStatus(new Port(port, isUp), false));
+    sendAsyncMessage(
+        OpenFlow.PORT_STATUS,
+        OpenFlow.PORT_REASON_MODIFY,
+        new SwitchMessage.PortStatus(describePort(port), false));
+  }
+
+  private Port describePort(int port) {
+    boolean isUp = upByPort.get(port);
+    return new Port(port, isUp, /* live= */ isUp && tables.model.isOpenVSwitch(), 0, 0);
   }
 
   @Override
@@ -163,7 +171,8 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   @Override
   public void sendAsyncMessage(int type, int reason, SwitchMessage message) {
     connections.values().stream()
-        .filter(connection -> connection.asyncMasks.allowsMessage(type, reason, connection.role == Role.SLAVE))
+        .filter(connection ->
+            connection.asyncMasks.allowsMessage(type, reason, connection.role == Role.SLAVE))
         .forEach(connection -> connection.sendReply(0, message));
   }
 
@@ -336,7 +345,8 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
         case ControllerMessage.EchoReply _ -> {}
-        case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _ when role == Role.SLAVE ->
+        case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
+            when role == Role.SLAVE ->
             sendReply(frame.xid(), IS_SLAVE);
         default -> passToTables(frame.xid(), frame.message());
       }
@@ -414,9 +424,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
           sendReply(
               xid,
               new SwitchMessage.Ports(
-                  upByPort.entrySet().stream()
-                      .map(entry -> new Port(entry.getKey(), entry.getValue()))
-                      .toList(),
+                  upByPort.keySet().stream().map(SimulatedSwitch.this::describePort).toList(),
                   false));
           sendReply(
               xid,

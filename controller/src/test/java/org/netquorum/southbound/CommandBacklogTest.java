@@ -12,7 +12,7 @@ class CommandBacklogTest {
   void conditionLastsWhileALongQueueWaitsForASlowSwitch(
       int commandsPerSecond, int reservationCount, boolean expected) {
     DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
-    fixture.getSwitch(1).nanosPerCommand = 1_000_000_000L / commandsPerSecond;
+    fixture.restartWithCommandRate(fixture.getSwitch(1), commandsPerSecond);
     for (int count = 0; count < reservationCount; count++) {
       fixture.reserve(null, 1, 0, 1);
     }

@@ -1,7 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.switchmodel.PortId;
-import org.netquorum.switchmodel.Cabling;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -30,6 +28,8 @@ import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.StoredSwitchAttributes;
+import org.netquorum.switchmodel.Cabling;
+import org.netquorum.switchmodel.PortId;
 
 /**
  * Three controllers, a full mesh of five switches and the committed log, in virtual time. Port
@@ -203,6 +203,14 @@ public final class DataPlaneFixture {
     log.add(controller ->
         controller.applyInventory(
             InventoryChanges.previewChange(controller.getInventory(), change)));
+  }
+
+  /** Restarts the switch, so that it has this rate from its first command on. */
+  void restartWithCommandRate(FakeSwitch target, int commandsPerSecond) {
+    target.nanosPerCommand = 1_000_000_000L / commandsPerSecond;
+    target.restart();
+    connectAll();
+    events.runFor(5000);
   }
 
   void commitInventory() {

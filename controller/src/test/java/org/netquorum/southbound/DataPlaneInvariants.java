@@ -1,10 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.southbound.openflow.Pipeline;
-import org.netquorum.switchmodel.Packet;
-import org.netquorum.switchmodel.PortId;
-import org.netquorum.switchmodel.Lookup;
-import org.netquorum.switchmodel.Forwarding;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +16,11 @@ import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.Role;
+import org.netquorum.switchmodel.Forwarding;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Packet;
 
 /** Named invariants of the switches' tables. They do not use the production rule layout. */
 public final class DataPlaneInvariants {
@@ -161,8 +160,14 @@ public final class DataPlaneInvariants {
   }
 
   private List<FlowRule> findIngressRules(ReservationRecord record) {
-    return fixture.getSwitch(record.demand().source()).tables.streamRules()
-        .filter(rule -> rule.createdRevision() == record.createdRevision() && rule.meterId() != 0 && rule.priority() == rule.match().getPriority())
+    return fixture
+        .getSwitch(record.demand().source())
+        .tables
+        .streamRules()
+        .filter(rule ->
+            rule.createdRevision() == record.createdRevision()
+                && rule.meterId() != 0
+                && rule.priority() == rule.match().getPriority())
         .toList();
   }
 
@@ -179,7 +184,10 @@ public final class DataPlaneInvariants {
               source.meterRates.get(rule.meterId()) <= path.bookedMbps() * 1000,
               "BookedIngress",
               rule);
-          require(isInterrupted(path) || isDelivered(record, path, rule), "IngressLast", rule);
+          require(
+              isInterrupted(path) || isDelivered(source.tables, record, path, rule),
+              "IngressLast",
+              rule);
           return;
         }
       }
@@ -200,29 +208,44 @@ public final class DataPlaneInvariants {
 
   /** Forwards a packet from {@code ingress}, and returns whether it follows {@code path}. */
   private boolean isDelivered(ReservationRecord record, PathVersion path, FlowRule ingress) {
-    SwitchTables tables = fixture.getSwitch(record.demand().source()).tables;
-    Forwarding forwarding = tables.model.traceRule(tables.findModelRule(ingress.getKey()), Lookup.TABLES);
+    return isDelivered(fixture.getSwitch(record.demand().source()).tables, record, path, ingress);
+  }
+
+  private boolean isDelivered(
+      SwitchTables tables, ReservationRecord record, PathVersion path, FlowRule ingress) {
+    Forwarding forwarding =
+        tables.model.traceRule(tables.findModelRule(ingress.getKey()), Lookup.TABLES);
     for (int link : path.links()) {
       if (forwarding.outputs().size() != 1
           || forwarding.outputs().getFirst().port() != fixture.inventory.getSourcePort(link)) {
         return false;
       }
-      Packet arrival = forwarding.outputs().getFirst().packet().copyForPort(fixture.inventory.getTargetPort(link));
-      forwarding = forwardPacket(fixture.getSwitch(fixture.inventory.getTarget(link)).tables, arrival);
+      Packet arrival =
+          forwarding
+              .outputs()
+              .getFirst()
+              .packet()
+              .copyForPort(fixture.inventory.getTargetPort(link));
+      forwarding =
+          forwardPacket(fixture.getSwitch(fixture.inventory.getTarget(link)).tables, arrival);
     }
     TrafficMatch match = record.demand().match();
     return forwarding.outputs().size() == 1
         && forwarding.outputs().getFirst().packet().getLabelCount() == 0
-        && forwarding.outputs().getFirst().port() == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
+        && forwarding.outputs().getFirst().port()
+            == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
   }
 
   /** A foreign rule that outranks a hop rule is a fault of the switch, so the hop rule counts. */
   private static Forwarding forwardPacket(SwitchTables tables, Packet packet) {
     Forwarding forwarding = tables.model.tracePacket(packet, Lookup.TABLES);
-    if (forwarding.rules().isEmpty() || FlowRule.isOwnCookie(forwarding.rules().getFirst().cookie)) {
+    if (forwarding.rules().isEmpty()
+        || FlowRule.isOwnCookie(forwarding.rules().getFirst().cookie)) {
       return forwarding;
     }
-    var hopRule = tables.findModelRule(Pipeline.getKey(FlowMatch.ofLabel(packet.getInPort(), packet.getLabel(0))));
+    var hopRule =
+        tables.findModelRule(
+            Pipeline.getKey(FlowMatch.ofLabel(packet.getInPort(), packet.getLabel(0))));
     return hopRule == null ? forwarding : tables.model.traceRule(hopRule, Lookup.TABLES);
   }
 

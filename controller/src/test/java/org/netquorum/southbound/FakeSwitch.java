@@ -1,40 +1,23 @@
 package org.netquorum.southbound;
 
-import org.netquorum.southbound.openflow.MatchField;
-import org.netquorum.switchmodel.SwitchModel;
-import org.netquorum.switchmodel.PortId;
-import org.netquorum.switchmodel.Packet;
-import org.netquorum.switchmodel.OpenFlow;
-import org.netquorum.switchmodel.Lookup;
-import org.netquorum.switchmodel.Field;
-import org.netquorum.switchmodel.AsyncMasks;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.netquorum.southbound.openflow.ControllerMessage;
-import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
-import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
-import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
-import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
+import org.netquorum.southbound.openflow.MatchField;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.RulePage;
@@ -44,6 +27,13 @@ import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 import org.netquorum.southbound.openflow.SwitchMessage.Signal;
 import org.netquorum.southbound.openflow.TestRules;
+import org.netquorum.switchmodel.AsyncMasks;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.OpenFlow;
+import org.netquorum.switchmodel.Packet;
+import org.netquorum.switchmodel.PortId;
+import org.netquorum.switchmodel.SwitchModel;
 
 /**
  * A switch with the role behaviour of Open vSwitch. It executes the commands between two barriers
@@ -108,7 +98,6 @@ public final class FakeSwitch implements SwitchTables.Device {
 
   long replyDelayNanos = MILLISECOND;
 
-
   /** These two see no command for a static rule. */
   Predicate<Command> refusal = _ -> false;
 
@@ -124,12 +113,21 @@ public final class FakeSwitch implements SwitchTables.Device {
     this.index = index;
     tables = new SwitchTables(fixture.events, this);
     rules = TableViews.viewRulesByMatch(tables, FlowMatch::getPriority);
-    legacyRules = TableViews.viewRulesByMatch(tables, match -> match.isMpls() ? -1 : match.getLegacyPriority());
+    legacyRules =
+        TableViews.viewRulesByMatch(
+            tables, match -> match.isMpls() ? -1 : match.getLegacyPriority());
     meterRates = TableViews.viewMeterRates(tables);
     meterBursts = TableViews.viewMeterBursts(tables);
-    foreignMeterIds = TableViews.viewRules(tables, rule -> !rule.isOwn() && rule.meterId() != 0, FlowRule::meterId, FakeSwitch::createForeignMeterRule);
+    foreignMeterIds =
+        TableViews.viewRules(
+            tables,
+            rule -> !rule.isOwn() && rule.meterId() != 0,
+            FlowRule::meterId,
+            FakeSwitch::createForeignMeterRule);
     foreignRules = TableViews.viewRules(tables, rule -> !rule.isOwn(), rule -> rule, rule -> rule);
-    mplsDropPriorities = TableViews.viewRules(tables, Pipeline::isMplsDropRule, FlowRule::priority, Pipeline::createMplsDropRule);
+    mplsDropPriorities =
+        TableViews.viewRules(
+            tables, Pipeline::isMplsDropRule, FlowRule::priority, Pipeline::createMplsDropRule);
   }
 
   Connection connect(FakeController controller) {
@@ -183,7 +181,8 @@ public final class FakeSwitch implements SwitchTables.Device {
   }
 
   private static FlowRule createForeignMeterRule(int meterId) {
-    return TestRules.createForeignRule(1, 0, 0, FlowMatch.ANY.withField(MatchField.ofMetadata(meterId, 0xffffffffL)))
+    return TestRules.createForeignRule(
+            1, 0, 0, FlowMatch.ANY.withField(MatchField.ofMetadata(meterId, 0xffffffffL)))
         .withInstructions(List.of(new Instruction.Meter(meterId)));
   }
 
@@ -194,7 +193,8 @@ public final class FakeSwitch implements SwitchTables.Device {
 
   /** Returns the number of buckets of the marker group. */
   int getMarker() {
-    return ((SwitchMessage.GroupBucketCount) tables.executeMessage(Request.GROUPS).getFirst()).count();
+    return ((SwitchMessage.GroupBucketCount) tables.executeMessage(Request.GROUPS).getFirst())
+        .count();
   }
 
   void setMarker(int marker) {
@@ -242,7 +242,10 @@ public final class FakeSwitch implements SwitchTables.Device {
   }
 
   void sendPortStatus(Port port) {
-    sendAsyncMessage(OpenFlow.PORT_STATUS, OpenFlow.PORT_REASON_MODIFY, new SwitchMessage.PortStatus(port, false));
+    sendAsyncMessage(
+        OpenFlow.PORT_STATUS,
+        OpenFlow.PORT_REASON_MODIFY,
+        new SwitchMessage.PortStatus(port, false));
   }
 
   public void setSilent(boolean silent) {
@@ -348,12 +351,14 @@ public final class FakeSwitch implements SwitchTables.Device {
       if (closed || messageLoss.test(message)) {
         return;
       }
-      tables.model.setOpenVSwitchVersion(dialect == Dialect.OPEN_VSWITCH ? openVSwitchVersion : null);
+      tables.model.setOpenVSwitchVersion(
+          dialect == Dialect.OPEN_VSWITCH ? openVSwitchVersion : null);
       switch (message) {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
         case ControllerMessage.EchoReply _ -> {}
-        case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _ when role == Role.SLAVE ->
+        case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
+            when role == Role.SLAVE ->
             reply(xid, new ErrorReply(1, 10));
         case ControllerMessage.ListRulePage(RulePage page) -> {
           listingCount += (int) page.cookie() == 0 ? 1 : 0;

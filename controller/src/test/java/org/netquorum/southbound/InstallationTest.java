@@ -67,7 +67,7 @@ class InstallationTest {
     source.meterRates.put(5, 7000L);
     source.meterRates.put(5000, 7000L);
     source.rules.replaceAll(
-        (match, rule) -> TestRules.createRule(match, rule.createdRevision(), 5, 0, 0));
+        (match, rule) -> TestRules.createRule(match, rule.createdRevision(), 5, 5000, 5));
     fixture.assignOwner(0, 2);
     fixture.events.runFor(5000);
     assertEquals(7000L, source.meterRates.remove(5));
@@ -305,7 +305,7 @@ class InstallationTest {
   }
 
   private void corruptTransitRuleAndChangeOwners() {
-    fixture.getSwitch(1).rules.replaceAll((match, _) -> TestRules.createRule(match, 1, 0, 0, 0));
+    fixture.getSwitch(1).rules.replaceAll((match, _) -> TestRules.createRule(match, 1, 0, 0, 5));
     fixture.assignOwner(1, 1);
     fixture.events.runFor(100);
     fixture.assignOwner(0, 2);

@@ -88,8 +88,8 @@ class SwitchConditionTest {
   @CsvSource({"5, true", "5, false", "50, true", "50, false", "2000, true", "2000, false"})
   void slowSwitchStaysConnectedAndReportsOnlyItsBacklog(
       int commandsPerSecond, boolean prioritizesEchoes) {
-    faulty.nanosPerCommand = 1_000_000_000 / commandsPerSecond;
     faulty.prioritizesEchoes = prioritizesEchoes;
+    fixture.restartWithCommandRate(faulty, commandsPerSecond);
     owner.observations.clear();
     int reservationCount = 300;
     for (int count = 0; count < reservationCount; count++) {

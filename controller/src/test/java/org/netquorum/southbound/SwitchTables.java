@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import java.util.stream.Stream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.stream.Stream;
 import org.netquorum.model.EventQueue;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowKey;
@@ -41,7 +41,8 @@ public final class SwitchTables implements SwitchHost {
     void sendAsyncMessage(int type, int reason, SwitchMessage message);
   }
 
-  private record Entry(org.netquorum.switchmodel.FlowRule modelRule, FlowRule rule, boolean isOnPath) {}
+  private record Entry(
+      org.netquorum.switchmodel.FlowRule modelRule, FlowRule rule, boolean isOnPath) {}
 
   private static final int METER_FLAG_KBPS = 1;
   private static final int METER_FLAG_BURST = 4;
@@ -50,7 +51,8 @@ public final class SwitchTables implements SwitchHost {
 
   private final EventQueue events;
   private final Device device;
-  private final Map<org.netquorum.switchmodel.FlowRule, FlowRule> decodedRules = new WeakHashMap<>();
+  private final Map<org.netquorum.switchmodel.FlowRule, FlowRule> decodedRules =
+      new WeakHashMap<>();
 
   /** The model's rules in the order of their first addition. */
   private final Map<FlowKey, Entry> rulesByKey = new LinkedHashMap<>();
@@ -103,7 +105,9 @@ public final class SwitchTables implements SwitchHost {
     }
     List<SwitchMessage> replies = new ArrayList<>();
     while (output.isReadable()) {
-      SwitchMessage reply = MessageDecoder.decode(output.readSlice(output.getUnsignedShort(output.readerIndex() + 2)));
+      SwitchMessage reply =
+          MessageDecoder.decode(
+              output.readSlice(output.getUnsignedShort(output.readerIndex() + 2)));
       if (reply instanceof SwitchMessage.Rules(List<FlowRule> rules, boolean last)) {
         rules.forEach(rule -> replies.add(new SwitchMessage.Rules(List.of(rule), false)));
         replies.add(new SwitchMessage.Rules(List.of(), last));
@@ -149,7 +153,9 @@ public final class SwitchTables implements SwitchHost {
         .toList();
   }
 
-  /** Writes a rule as another connection would, with a meter of 1,000 kbit/s if it lacks its own. */
+  /**
+   * Writes a rule as another connection would, with a meter of 1,000 kbit/s if it lacks its own.
+   */
   public void putRule(FlowRule rule) {
     if (rule.meterId() != 0 && model.findMeter(rule.meterId()) == null) {
       putMeter(rule.meterId(), 1000, 0);
@@ -179,14 +185,18 @@ public final class SwitchTables implements SwitchHost {
 
   /** Returns {@code rule} as the controller reads it from a listing. */
   public FlowRule decodeRule(org.netquorum.switchmodel.FlowRule rule) {
-    return decodedRules.computeIfAbsent(rule, _ -> {
-      // The header of a multipart reply of the type FLOW.
-      ByteBuf listing =
-          OpenFlow.writeHeader(Unpooled.buffer(), OpenFlow.MULTIPART_REPLY, 0, 0).writeShort(1).writeZero(6);
-      rule.writeStatistics(listing, getTimeMicros());
-      OpenFlow.finishMessage(listing, 0);
-      return ((SwitchMessage.Rules) MessageDecoder.decode(listing.slice())).rules().getFirst();
-    });
+    return decodedRules.computeIfAbsent(
+        rule,
+        _ -> {
+          // The header of a multipart reply of the type FLOW.
+          ByteBuf listing =
+              OpenFlow.writeHeader(Unpooled.buffer(), OpenFlow.MULTIPART_REPLY, 0, 0)
+                  .writeShort(1)
+                  .writeZero(6);
+          rule.writeStatistics(listing, getTimeMicros());
+          OpenFlow.finishMessage(listing, 0);
+          return ((SwitchMessage.Rules) MessageDecoder.decode(listing.slice())).rules().getFirst();
+        });
   }
 
   @Override
@@ -219,7 +229,8 @@ public final class SwitchTables implements SwitchHost {
   @Override
   public void onRuleAdded(org.netquorum.switchmodel.FlowRule rule) {
     FlowRule decoded = decodeRule(rule);
-    rulesByKey.put(decoded.getKey(), new Entry(rule, decoded, decoded.isOwn() && !isStaticRule(decoded)));
+    rulesByKey.put(
+        decoded.getKey(), new Entry(rule, decoded, decoded.isOwn() && !isStaticRule(decoded)));
   }
 
   @Override

@@ -112,7 +112,11 @@ class TableRepairTest {
     for (long index = 0; index < 3000; index++) {
       int priority = index == 1234 ? 50_000 : 100;
       source.foreignRules.add(
-          TestRules.createForeignRule(0, priority, index << cookieShift, index == 1234 ? FlowMatch.ANY : FlowMatch.ANY.withInPort(100 + (int) index)));
+          TestRules.createForeignRule(
+              0,
+              priority,
+              index << cookieShift,
+              index == 1234 ? FlowMatch.ANY : FlowMatch.ANY.withInPort(100 + (int) index)));
     }
     fixture.events.runFor(5500);
     assertEquals(Set.of("s0 FOREIGN_RULE"), fixture.getController(1).conditions.keySet());
@@ -130,7 +134,9 @@ class TableRepairTest {
     awaitConvergence();
     source.replyDelayNanos = 60 * MILLISECOND;
     for (int index = 0; index < 6000; index++) {
-      source.foreignRules.add(TestRules.createForeignRule(0, 100, 1 + index / 300, FlowMatch.ANY.withInPort(100 + index)));
+      source.foreignRules.add(
+          TestRules.createForeignRule(
+              0, 100, 1 + index / 300, FlowMatch.ANY.withInPort(100 + index)));
     }
     source.foreignRules.add(TestRules.createForeignRule(0, 50_000, 0x77777, FlowMatch.ANY));
     fixture.events.runFor(10_000);

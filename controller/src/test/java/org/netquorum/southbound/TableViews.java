@@ -1,15 +1,12 @@
 package org.netquorum.southbound;
 
-import java.util.function.ToIntFunction;
-import org.netquorum.southbound.openflow.FlowKey;
-import java.util.stream.Stream;
 import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -17,6 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.switchmodel.Meter;
@@ -29,9 +29,14 @@ final class TableViews {
   private TableViews() {}
 
   /** Returns the rules of {@link SwitchTables#listRules} that have the priority of their match. */
-  static Map<FlowMatch, FlowRule> viewRulesByMatch(SwitchTables tables, ToIntFunction<FlowMatch> getPriority) {
+  static Map<FlowMatch, FlowRule> viewRulesByMatch(
+      SwitchTables tables, ToIntFunction<FlowMatch> getPriority) {
     return new MapView<FlowMatch, FlowRule>(
-        () -> tables.streamRules().filter(rule -> rule.priority() == getPriority.applyAsInt(rule.match())).map(rule -> Map.entry(rule.match(), rule)),
+        () ->
+            tables
+                .streamRules()
+                .filter(rule -> rule.priority() == getPriority.applyAsInt(rule.match()))
+                .map(rule -> Map.entry(rule.match(), rule)),
         match -> tables.findRule(new FlowKey(0, getPriority.applyAsInt(match), match)),
         (_, rule) -> tables.putRule(rule),
         entry -> tables.loseRule(entry.getValue().getKey()));
@@ -40,8 +45,12 @@ final class TableViews {
   /** Removing an entry deletes the meter, and so its rules. */
   static Map<Integer, Long> viewMeterRates(SwitchTables tables) {
     return new MapView<Integer, Long>(
-        () -> tables.listMeters().stream().map(meter -> Map.entry(meter.meterId(), meter.rateKbps())),
-        meterId -> tables.model.findMeter(meterId) instanceof Meter meter ? meter.getRateKbps() : null,
+        () ->
+            tables.listMeters().stream().map(meter -> Map.entry(meter.meterId(), meter.rateKbps())),
+        meterId ->
+            Optional.ofNullable(tables.model.findMeter(meterId))
+                .map(Meter::getRateKbps)
+                .orElse(null),
         (meterId, rateKbps) -> {
           var meter = tables.model.findMeter(meterId);
           tables.putMeter(meterId, rateKbps, meter == null ? 0 : meter.getBurstKilobits());
@@ -52,17 +61,28 @@ final class TableViews {
   /** Omits the meters without a burst size. A key must be that of an existing meter. */
   static Map<Integer, Long> viewMeterBursts(SwitchTables tables) {
     BiConsumer<Integer, Long> writer =
-        (meterId, kilobits) -> tables.putMeter(meterId, tables.model.findMeter(meterId).getRateKbps(), kilobits);
+        (meterId, kilobits) ->
+            tables.putMeter(meterId, tables.model.findMeter(meterId).getRateKbps(), kilobits);
     return new MapView<Integer, Long>(
-        () -> tables.listMeters().stream().filter(meter -> meter.burstKilobits() != 0).map(meter -> Map.entry(meter.meterId(), meter.burstKilobits())),
-        meterId -> tables.model.findMeter(meterId) instanceof Meter meter && meter.getBurstKilobits() != 0 ? meter.getBurstKilobits() : null,
+        () ->
+            tables.listMeters().stream()
+                .filter(meter -> meter.burstKilobits() != 0)
+                .map(meter -> Map.entry(meter.meterId(), meter.burstKilobits())),
+        meterId ->
+            Optional.ofNullable(tables.model.findMeter(meterId))
+                .map(Meter::getBurstKilobits)
+                .filter(kilobits -> kilobits != 0)
+                .orElse(null),
         writer,
         entry -> writer.accept(entry.getKey(), 0L));
   }
 
   /** Returns an element for each rule that passes {@code filter}. */
   static <E> List<E> viewRules(
-      SwitchTables tables, Predicate<FlowRule> filter, Function<FlowRule, E> toElement, Function<E, FlowRule> toRule) {
+      SwitchTables tables,
+      Predicate<FlowRule> filter,
+      Function<FlowRule, E> toElement,
+      Function<E, FlowRule> toRule) {
     return new AbstractList<>() {
       @Override
       public E get(int index) {
@@ -99,7 +119,11 @@ final class TableViews {
     private final BiConsumer<K, V> writer;
     private final Consumer<Entry<K, V>> remover;
 
-    MapView(Supplier<Stream<Entry<K, V>>> reader, Function<K, V> finder, BiConsumer<K, V> writer, Consumer<Entry<K, V>> remover) {
+    MapView(
+        Supplier<Stream<Entry<K, V>>> reader,
+        Function<K, V> finder,
+        BiConsumer<K, V> writer,
+        Consumer<Entry<K, V>> remover) {
       this.reader = reader;
       this.finder = finder;
       this.writer = writer;

@@ -151,8 +151,7 @@ public final class RuleTable {
     Inventory inventory = context.inventory().get();
     graphRevision = inventory.getGraphRevision();
     return getStaticRules()
-        .setRules(
-            StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
+        .setRules(StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
   }
 
   /**

@@ -11,15 +11,13 @@ import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.DeploymentObserver;
 import org.netquorum.simulation.PacketTrace;
 import org.netquorum.simulation.SimulatedSwitch;
-import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.Role;
 
 /**
- * After every switch command and revalidation round, no packet loops, and a packet that leaves the network does so at the
- * egress of a reserve with its match. The packets of one reservation always leave at the same
- * egress.
+ * After every switch command and revalidation round, no packet loops, and a packet that leaves the
+ * network does so at the egress of a reserve with its match. The packets of one reservation always
+ * leave at the same egress.
  */
 public final class CorrectEgress implements DeploymentObserver {
   /** {@code match} is null for a binding label. */

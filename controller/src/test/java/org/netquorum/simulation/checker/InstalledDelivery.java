@@ -22,9 +22,7 @@ import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.DeploymentObserver;
 import org.netquorum.simulation.PacketTrace;
 import org.netquorum.simulation.SimulatedSwitch;
-import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowMatch;
-import org.netquorum.southbound.openflow.Role;
 
 /**
  * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and

@@ -1,6 +1,5 @@
 package org.netquorum.simulation.checker;
 
-import org.netquorum.switchmodel.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +13,7 @@ import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.DeploymentObserver;
 import org.netquorum.simulation.PacketTrace;
 import org.netquorum.simulation.SimulatedSwitch;
-import org.netquorum.southbound.openflow.ControllerMessage;
-import org.netquorum.southbound.openflow.Role;
+import org.netquorum.switchmodel.Lookup;
 
 /**
  * P2: neither the bookings of a link nor the meters of the paths over it ever exceed its capacity.
