@@ -170,8 +170,9 @@ class Probes:
         self.run_with_writes(compare_pages)
 
     def change_inventory_under_load(self):
-        def put_link(**fields):
-            return self.send_request("PUT", "/v1/inventory", {"links": [{**self.link, **fields}]})["outcome"]
+        def put_link(force=False, **fields):
+            return self.send_request(
+                "PUT", "/v1/inventory", {"links": [{**self.link, **fields}], "force": force})["outcome"]
 
         def reserve_direct(bandwidth_mbps):
             return self.call_reservation("reserve", "direct", self.create_request(bandwidth_mbps, max_delay_us=7))
@@ -183,7 +184,8 @@ class Probes:
             self.expect_equal("raising capacity_mbps", put_link(delay_us=7, capacity_mbps=9100), "OK")
             self.expect_equal("after raising capacity_mbps", reserve_direct(9000)["reply"].get("delay_us"), 7)
             self.expect_equal("lowering capacity_mbps below the bookings", put_link(delay_us=7), "NO_CAPACITY")
-            self.expect_equal("raising delay_us", put_link(capacity_mbps=9100), "OK")
+            self.expect_equal("raising delay_us above a bound", put_link(capacity_mbps=9100), "NO_PATH")
+            self.expect_equal("raising delay_us", put_link(force=True, capacity_mbps=9100), "OK")
             self.expect_current_delay("direct", self.link["delay_us"])
             self.expect_equal("a path over its delay bound becomes DOWN", wait_until(
                 lambda: self.call_reservation("get", "direct")["reply"].get("state") == "DOWN", 10), True)

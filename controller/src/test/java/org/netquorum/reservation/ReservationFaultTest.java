@@ -54,7 +54,11 @@ class ReservationFaultTest {
   @ParameterizedTest
   @CsvSource({"999, ''", "1000, DELAY_EXCEEDED a 0"})
   void delayAboveTheBoundIsAFault(int delayMicros, String expected) {
-    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a x 10 " + delayMicros)));
+    cluster.await(
+        cluster.loadTopology(
+            ScriptedCluster.createTopology("a x 10 " + delayMicros).toBuilder()
+                .setForce(true)
+                .build()));
     assertEquals(expected, formatFaults());
   }
 

@@ -252,7 +252,10 @@ final class ReservationWorkload implements Workload {
                 .toArray(String[]::new));
     CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
     reply.thenRun(() -> hasInventory = true);
-    manager.getInventoryLoader().loadTopology(topology, writers.get(manager).takeFence(), reply);
+    manager
+        .getInventoryLoader()
+        .loadTopology(
+            topology.toBuilder().setForce(true).build(), writers.get(manager).takeFence(), reply);
     return reply;
   }
 

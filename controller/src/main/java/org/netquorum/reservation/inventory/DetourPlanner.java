@@ -14,6 +14,7 @@ import org.netquorum.reservation.admission.RestorationSimulator.Result;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.DetourPlan;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -124,6 +125,7 @@ final class DetourPlanner {
       }
       lacksCapacity =
           lacksCapacity
+              || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null
               || (search.excludedFull() && changed.findBlockingLinks(bookings, record).length > 0);
     }
     return search.candidates();

@@ -92,7 +92,7 @@ final class InventoryErrors {
             "force is false, but the change would take these reservations DOWN, since %s: %s"
                 .formatted(
                     reason == Reason.NO_CAPACITY
-                        ? "the detours lack the bandwidth"
+                        ? "the detours lack bandwidth or table entries"
                         : "no other path meets their max_delay_us",
                     formatIds(records)))
         .withDetails(details.build());
