@@ -1,11 +1,13 @@
 import com.google.protobuf.ByteString;
-import org.netquorum.model.LegRole;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import org.netquorum.admission.SequentialAdmission;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.ReservationIndex;
+import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.state.*;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.routing.*;
@@ -99,7 +101,32 @@ void main(String[] arguments) throws IOException {
   long copyStartNanos = System.nanoTime();
   leaderState = state.copyState();
   System.out.printf(" copy_ms=%.1f", (System.nanoTime() - copyStartNanos) / 1e6);
+  measureFilters();
   measureSnapshot();
+}
+
+/** Prints the slowest of 20 pages of 1,000 for the busiest source, one of its links, and a state. */
+void measureFilters() {
+  Inventory inventory = state.getInventory();
+  int busiest = switchesByRank.getFirst();
+  String switchId = inventory.getSwitch(busiest).id();
+  int port = inventory.getSourcePort(inventory.getOutgoingLinks(busiest)[0]);
+  measureFilter("switch", new ReservationFilter(null, switchId, 0));
+  measureFilter("port", new ReservationFilter(null, switchId, port));
+  measureFilter("state", new ReservationFilter(ReservationIndex.State.DOWN, "", 0));
+}
+
+void measureFilter(String name, ReservationFilter filter) {
+  long maxNanos = 0;
+  for (int count = 0; count < 20; count++) {
+    long startNanos = System.nanoTime();
+    IntStream.range(0, state.getSlotLimit())
+        .filter(filter.createSlotTest(state.getState()))
+        .limit(1000)
+        .forEach(state::getRecord);
+    maxNanos = Math.max(maxNanos, System.nanoTime() - startNanos);
+  }
+  System.out.printf(" %s_page_ms=%.1f", name, maxNanos / 1e6);
 }
 
 void loadInventory(int switchCount, Shape shape) {

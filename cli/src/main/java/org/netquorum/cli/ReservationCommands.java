@@ -3,8 +3,10 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
+import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
 import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
@@ -32,6 +34,12 @@ final class ReservationCommands {
   enum WaitState {
     COMMITTED,
     INSTALLED
+  }
+
+  enum ListedState {
+    COMMITTED,
+    INSTALLED,
+    DOWN
   }
 
   static final class UnsignedLongConverter implements ITypeConverter<Long> {
@@ -197,6 +205,12 @@ final class ReservationCommands {
       return isDryRun ? 0 : super.getExitCode(reservation);
     }
 
+    @Option(
+        names = "--description",
+        paramLabel = "TEXT",
+        description = "Store this text with the reservation.")
+    private String description = "";
+
     @Override
     Reservation sendRequest(NetquorumClient client) {
       ReserveRequest.Builder request =
@@ -209,6 +223,7 @@ final class ReservationCommands {
               .setRequestId(requestId)
               .setDryRun(isDryRun)
               .setAllowOverlap(allowsOverlap)
+              .setDescription(description)
               .setWaitFor(waitOption.getState());
       Match match =
           Match.newBuilder()
@@ -299,17 +314,41 @@ final class ReservationCommands {
   }
 
   /** Converts reservations as they arrive, since keeping their objects slows the collector. */
-  @Command(name = "list", description = "List all reservations.")
+  @Command(name = "list", description = "List all reservations, or those that pass filters.")
   static final class ListAll extends ConnectedCommand {
+    @Option(names = "--state", paramLabel = "STATE", description = "committed, installed or down.")
+    private @Nullable ListedState state;
+
+    @Option(
+        names = "--switch",
+        paramLabel = "SWITCH",
+        description = "Only those that start or end at this switch, or cross it.")
+    private String switchId = "";
+
+    @Option(
+        names = "--port",
+        paramLabel = "PORT",
+        description = "Only those on this link or access port of --switch.")
+    private int port;
+
     @Override
     int runCommand(NetquorumClient client, PrintWriter output) throws IOException {
+      ListReservationsRequest request =
+          ListReservationsRequest.newBuilder()
+              .setState(
+                  state == null
+                      ? ReservationState.RESERVATION_STATE_UNSPECIFIED
+                      : ReservationState.valueOf(state.name()))
+              .setSwitch(switchId)
+              .setPort(port)
+              .build();
       if (printsJson()) {
         EncodedPage all = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
-        client.forEachReservation(all::addElement);
+        client.forEachReservation(request, all::addElement);
         printJson(all.buildMessage(ListReservationsResponse.getDefaultInstance(), ""), output);
       } else {
         Table table = createReservationTable();
-        client.forEachReservation(reservation -> addReservation(table, reservation));
+        client.forEachReservation(request, reservation -> addReservation(table, reservation));
         table.print(output);
       }
       return 0;
@@ -327,7 +366,10 @@ final class ReservationCommands {
         "MAX_DELAY_US",
         "BINDING_LABEL",
         "REVISION",
-        "FAULTS");
+        "FAULTS",
+        "DOWN_REASON",
+        "CHANGED_AT",
+        "DESCRIPTION");
   }
 
   private static Table addReservation(Table table, Reservation reservation) {
@@ -341,7 +383,10 @@ final class ReservationCommands {
         reservation.getMaxDelayUs(),
         formatNumber(reservation.getBindingLabel()),
         reservation.getRevision(),
-        formatFaults(reservation));
+        formatFaults(reservation),
+        reservation.getDownReasonValue() == 0 ? "" : reservation.getDownReason(),
+        reservation.getChangedAt(),
+        reservation.getDescription());
   }
 
   private static String formatFaults(Reservation reservation) {

@@ -18,6 +18,8 @@ import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.LinkStatus;
+import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
@@ -110,6 +113,51 @@ class ReservationApiTest {
     }
     cluster.connect("c3").reserve(createRequest("later").build());
     assertEquals(900, getReservation("r").getBandwidthMbps());
+  }
+
+  @Test
+  void descriptionIsStoredAsTextWithinItsLimit() throws Exception {
+    String description = "\"é\"\n\u001b[2J<b>";
+    Instant start = Instant.now().minusSeconds(1);
+    Reservation reserved = client.reserve(createRequest("r").setDescription(description).build());
+    assertTrue(Instant.parse(reserved.getChangedAt()).isAfter(start), reserved.getChangedAt());
+    assertEquals(description, callHttp("GET", "r").path("description").asText());
+    assertFalse(runCommand("get r").output().contains("\u001b"));
+    assertRefused(Reason.ALREADY_EXISTS, () -> client.reserve(createRequest("r").build()));
+    client.reserve(createRequest("long").setDescription("é".repeat(512)).build());
+    assertRefused(
+        Reason.INVALID_ARGUMENT,
+        () ->
+            client.reserve(createRequest("longer").setDescription("é".repeat(512) + "x").build()));
+    runCommand(
+        "reserve cli --source a --destination c --bandwidth-mbps 1 --max-delay-us 99 --description text");
+    assertEquals("text", getReservation("cli").getDescription());
+  }
+
+  @Test
+  void eachInterfaceFiltersListingsAndShowsTheDownReason() throws Exception {
+    client.reserve(createRequest("r").build());
+    client.reserve(createRequest("leaf").setDestination("e").build());
+    emulators.setLinkUp("e", 1, false).get();
+    try {
+      waitUntil(
+          () -> getReservation("leaf").getDownReason(), Reservation.DownReason.NO_PATH::equals);
+      List<String> ids = new ArrayList<>();
+      client.forEachReservation(
+          ListReservationsRequest.newBuilder().setSwitch("b").setPort(1).build(),
+          reservation -> ids.add(reservation.getId()));
+      assertEquals(List.of("r"), ids);
+      JsonNode page = callHttp("GET", "?state=DOWN&switch=e");
+      assertEquals(List.of("leaf"), page.findValuesAsText("id"));
+      assertEquals(List.of("NO_PATH"), page.findValuesAsText("down_reason"));
+      String output = runCommand("list --state down").output();
+      assertTrue(output.lines().count() == 2 && output.contains("NO_PATH"), output);
+    } finally {
+      emulators.setLinkUp("e", 1, true).get();
+    }
+    assertEquals("INVALID_ARGUMENT", callHttp("GET", "?port=1").path("reason").asText());
+    assertEquals("INVALID_ARGUMENT", callHttp("GET", "?state=UP").path("reason").asText());
+    assertEquals("NOT_FOUND", callHttp("GET", "?switch=z").path("reason").asText());
   }
 
   @Test
@@ -353,7 +401,10 @@ class ReservationApiTest {
   private static JsonNode sendHttp(
       String controllerId, String method, String target, Duration timeout) throws Exception {
     HttpRequest request =
-        HttpRequest.newBuilder(cluster.getUrl(controllerId).resolve("/v1/reservations/" + target))
+        HttpRequest.newBuilder(
+                cluster
+                    .getUrl(controllerId)
+                    .resolve("/v1/reservations" + (target.startsWith("?") ? "" : "/") + target))
             .method(method, HttpRequest.BodyPublishers.noBody())
             .version(HttpClient.Version.HTTP_1_1)
             .timeout(timeout)

@@ -60,6 +60,13 @@ final class FencedTransmission<Q, R>
             + "; upgrade the cluster, or use the client of its release");
   }
 
+  /** Throws if the controller that sent {@code response} would ignore the filters of a listing. */
+  static void requireListingFilters(GetFenceResponse response) {
+    if (response.getApiVersion() < GUARDED_API_VERSION) {
+      throw createOldReleaseError("0.4.0");
+    }
+  }
+
   /** Returns whether release 0.3.0 would make a change that {@code request} excludes. */
   static boolean needsVersionCheck(Object request) {
     return switch (request) {

@@ -16,12 +16,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.netquorum.api.BackupChunk;
+import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetQuorumsRequest;
@@ -179,7 +181,20 @@ public final class NetquorumClient implements AutoCloseable {
   /** Reads one page of reservations. */
   public CompletableFuture<ListReservationsResponse> listReservationsAsync(
       ListReservationsRequest request) {
-    return callForValue(ReservationServiceGrpc.getListReservationsMethod(), request);
+    boolean startsFilteredListing =
+        request.getPageToken().isEmpty()
+            && (request.getStateValue() != 0
+                || !request.getSwitch().isEmpty()
+                || request.getPort() != 0);
+    if (!startsFilteredListing) {
+      return callForValue(ReservationServiceGrpc.getListReservationsMethod(), request);
+    }
+    return callForValue(
+            CallServiceGrpc.getGetFenceMethod(),
+            GetFenceRequest.newBuilder().setLocal(true).build())
+        .thenAccept(FencedTransmission::requireListingFilters)
+        .thenCompose(
+            _ -> callForValue(ReservationServiceGrpc.getListReservationsMethod(), request));
   }
 
   public ListReservationsResponse listReservations(ListReservationsRequest request) {
@@ -337,10 +352,20 @@ public final class NetquorumClient implements AutoCloseable {
    * requested before {@code consumer} gets the previous one.
    */
   public void forEachReservation(Consumer<Reservation> consumer) {
-    ListReservationsRequest.Builder request =
-        ListReservationsRequest.newBuilder().setPageSize(10_000);
+    forEachReservation(ListReservationsRequest.getDefaultInstance(), consumer);
+  }
+
+  /**
+   * Passes the reservations that the filters of {@code firstRequest} select to {@code consumer}.
+   */
+  public void forEachReservation(
+      ListReservationsRequest firstRequest, Consumer<Reservation> consumer) {
+    ListReservationsRequest.Builder request = firstRequest.toBuilder();
+    if (request.getPageSize() == 0) {
+      request.setPageSize(10_000);
+    }
     forEachPage(
-        "",
+        firstRequest.getPageToken(),
         token -> listReservationsAsync(request.setPageToken(token).build()),
         ListReservationsResponse::getNextPageToken,
         page -> page.getReservationsList().forEach(consumer));

@@ -21,5 +21,7 @@ public enum DecisionCause {
   /** A working path is replaced by a better one. */
   REOPTIMIZATION,
   /** The leader's own upkeep of the state. */
-  MAINTENANCE
+  MAINTENANCE,
+  /** The probes of a link of the path do not return. */
+  LINK_SUSPECT
 }

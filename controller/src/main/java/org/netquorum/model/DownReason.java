@@ -7,6 +7,5 @@ public enum DownReason {
   /** No path of working links meets the delay bound. */
   NO_PATH,
   /** Such a path exists, but lacks bandwidth, labels or table entries. */
-  NO_CAPACITY,
-  PREEMPTED
+  NO_CAPACITY
 }

@@ -1,17 +1,31 @@
 package org.netquorum.model;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The slots of the records by directed link and by endpoint. It covers released records and
- * retiring paths too. A lookup costs time in proportion to its results, and visits them in no
- * particular order; its {@code action} must not change a record.
+ * The slots of the records by directed link, by endpoint and by state. The first two cover released
+ * records and retiring paths too. A lookup costs time in proportion to its results, and visits them
+ * in no particular order; its {@code action} must not change a record.
  */
 public final class ReservationIndex {
+  /** The state of a record that is not released, as replies show it. */
+  public enum State {
+    COMMITTED,
+    INSTALLED,
+    DOWN
+  }
+
+  private static final byte NO_STATE = 0;
+
   private final SlotMultimap slotsByLink;
   private final SlotMultimap slotsBySource;
   private final SlotMultimap slotsByDestination;
+
+  /** By slot: the ordinal of its state plus 1. */
+  private byte[] states = ByteArrays.EMPTY_ARRAY;
 
   public ReservationIndex() {
     this(new SlotMultimap(), new SlotMultimap(), new SlotMultimap());
@@ -26,8 +40,10 @@ public final class ReservationIndex {
 
   /** Returns an independent index, which another thread may use. */
   public ReservationIndex copy() {
-    return new ReservationIndex(
-        slotsByLink.copy(), slotsBySource.copy(), slotsByDestination.copy());
+    ReservationIndex copy =
+        new ReservationIndex(slotsByLink.copy(), slotsBySource.copy(), slotsByDestination.copy());
+    copy.states = states.clone();
+    return copy;
   }
 
   /** Visits once each record that has a path across the directed {@code link}. */
@@ -57,9 +73,29 @@ public final class ReservationIndex {
     return slotsByDestination.getSize(switchIndex);
   }
 
+  /** Returns whether {@code slot} has an unreleased record in {@code state}; null matches all. */
+  public boolean hasState(int slot, @Nullable State state) {
+    return slot < states.length
+        && (state == null ? states[slot] != NO_STATE : states[slot] == encodeState(state));
+  }
+
+  /** Loads the entries of the parallel lists into the cache. The caller must keep the result. */
+  public long prefetchLinks(IntArrayList links, IntArrayList slots) {
+    return slotsByLink.prefetchBuckets(links, slots);
+  }
+
+  /** Like {@link #prefetchLinks}. */
+  public long prefetchEndpoints(
+      IntArrayList sources, IntArrayList destinations, IntArrayList slots) {
+    return slotsBySource.prefetchBuckets(sources, slots)
+        + slotsByDestination.prefetchBuckets(destinations, slots);
+  }
+
   /** Only the owner of the records calls it, for each change of {@code slot}. */
   public void replaceRecord(
       int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    states = ByteArrays.grow(states, slot + 1);
+    states[slot] = after == null ? NO_STATE : encodeState(after);
     if (before != null && after == null) {
       slotsBySource.removeSlot(before.getSource(), slot);
       slotsByDestination.removeSlot(before.getDestination(), slot);
@@ -87,5 +123,17 @@ public final class ReservationIndex {
         }
       }
     }
+  }
+
+  private static byte encodeState(EncodedRecord record) {
+    return switch (record.getPhase()) {
+      case ACTIVE -> encodeState(record.isConfirmed() ? State.INSTALLED : State.COMMITTED);
+      case DOWN -> encodeState(State.DOWN);
+      case RELEASED -> NO_STATE;
+    };
+  }
+
+  private static byte encodeState(State state) {
+    return (byte) (state.ordinal() + 1);
   }
 }

@@ -1,17 +1,23 @@
 package org.netquorum.model;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
 /**
- * A set of slots for each dense key. Each set is one int array: its size, followed by a hash table
- * with linear probing that holds each slot plus 1. A change allocates only when its set resizes, or
- * is shared with a copy (journal/reservation-indexes.md).
+ * A set of slots for each dense key. Each set is one int array: its size and owner, followed by a
+ * hash table with linear probing that holds each slot plus 1. A change allocates only when its set
+ * resizes, or is shared with a copy (journal/reservation-indexes.md).
  */
 final class SlotMultimap {
   private static final int SIZE = 0;
-  private static final int FIRST_BUCKET = 1;
+
+  /** The {@link #ownerId} of the only instance that refers to the set, or an id that none has. */
+  private static final int OWNER = 1;
+
+  private static final int FIRST_BUCKET = 2;
   private static final int FREE = 0;
   private static final int MIN_CAPACITY = 4;
 
@@ -19,18 +25,17 @@ final class SlotMultimap {
   private static final int MIN_SHRINK_CAPACITY = 256;
 
   private static final int[] EMPTY_SET = new int[FIRST_BUCKET + MIN_CAPACITY];
+  private static final AtomicInteger LAST_OWNER_ID = new AtomicInteger();
 
   private int[][] sets = new int[0][];
 
-  /** By key: whether no other instance refers to its set. */
-  private boolean[] exclusive = new boolean[0];
+  private int ownerId = LAST_OWNER_ID.incrementAndGet();
 
   /** Returns an independent instance, which another thread may use. */
   SlotMultimap copy() {
     SlotMultimap copy = new SlotMultimap();
     copy.sets = sets.clone();
-    copy.exclusive = new boolean[sets.length];
-    Arrays.fill(exclusive, false);
+    ownerId = LAST_OWNER_ID.incrementAndGet();
     return copy;
   }
 
@@ -46,6 +51,23 @@ final class SlotMultimap {
         action.accept(set[index] - 1);
       }
     }
+  }
+
+  /**
+   * Reads the memory that a change of each pair of a key and a slot needs, and returns a sum that
+   * the caller must keep. Each loop overlaps its cache misses.
+   */
+  long prefetchBuckets(IntArrayList keys, IntArrayList slots) {
+    long sum = 0;
+    for (int index = 0; index < keys.size(); index++) {
+
+      sum += getSet(keys.getInt(index))[SIZE];
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      int[] set = getSet(keys.getInt(index));
+      sum += set[getFirstBucket(set, slots.getInt(index) + 1)];
+    }
+    return sum;
   }
 
   void addSlot(int key, int slot) {
@@ -90,18 +112,17 @@ final class SlotMultimap {
       int previousLength = sets.length;
       sets = Arrays.copyOf(sets, Math.max(key + 1, previousLength + previousLength / 2));
       Arrays.fill(sets, previousLength, sets.length, EMPTY_SET);
-      exclusive = Arrays.copyOf(exclusive, sets.length);
     }
-    if (!exclusive[key]) {
+    if (sets[key][OWNER] != ownerId) {
       sets[key] = sets[key].clone();
-      exclusive[key] = true;
+      sets[key][OWNER] = ownerId;
     }
     return sets[key];
   }
 
   private static int[] resizeSet(int[] set, int capacity) {
     int[] resized = new int[FIRST_BUCKET + capacity];
-    resized[SIZE] = set[SIZE];
+    System.arraycopy(set, 0, resized, 0, FIRST_BUCKET);
     for (int index = FIRST_BUCKET; index < set.length; index++) {
       if (set[index] != FREE) {
         resized[findBucket(resized, set[index])] = set[index];

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
@@ -168,6 +169,34 @@ public final class PathPlanner {
             instanceof PathResult.NoCapacity(int[] fullLinks)
         ? fullLinks
         : IntArrays.EMPTY_ARRAY;
+  }
+
+  /** Returns why the search for {@code record} failed, or {@code NONE} if stale links hide that. */
+  public DownReason findDownReason(
+      LinkBookings bookings, ReservationRecord record, RestorationSearch failure) {
+    Inventory inventory = bookings.getInventory();
+    if (!failure.excludedFull()
+        && !failure.excludedUncertain()
+        && avoidedSwitches.getSwitches(inventory).isEmpty()) {
+      return DownReason.NO_PATH;
+    }
+    SearchResult result =
+        pathFinders
+            .apply(inventory)
+            .findLinks(
+                createQuery(record.demand(), _ -> true, _ -> false), this::getLastKnownState);
+    if (result.links() != null) {
+      return DownReason.NO_CAPACITY;
+    }
+    return result.excludedUncertain() || !linkStates.isCurrent()
+        ? DownReason.NONE
+        : DownReason.NO_PATH;
+  }
+
+  /** Leaves only a stale link uncertain, since the other uncertain states can last. */
+  private LinkState getLastKnownState(int link) {
+    LinkState state = linkStates.getReportedState(link);
+    return state.isUncertain() && state != LinkState.STALE ? LinkState.DOWN : state;
   }
 
   /** Returns whether a fresh view might show a path for a {@code record} whose search failed. */

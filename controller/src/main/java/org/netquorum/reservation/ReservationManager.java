@@ -10,7 +10,6 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.BlockedIngressListener;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
@@ -158,7 +157,8 @@ public final class ReservationManager {
     state.addListener(installs);
     state.addDecisionListener(writes);
     state.addDecisionListener(inventoryLoader);
-    PathHealth pathHealth = new PathHealth(state, routing.linkStates(), routing.switchStates());
+    PathHealth pathHealth =
+        new PathHealth(state::getBookings, routing.linkStates(), routing.switchStates());
     restorer =
         new Restorer(
             log,
@@ -167,7 +167,6 @@ public final class ReservationManager {
             searches,
             planner,
             pathHealth,
-            renewals,
             counters,
             stateLimit,
             flowCacheLag,
@@ -258,10 +257,6 @@ public final class ReservationManager {
 
   public StoppedPathListener getStoppedPathListener() {
     return truncations;
-  }
-
-  public BlockedIngressListener getBlockedIngressListener() {
-    return restorer;
   }
 
   public MissingRuleListener getMissingRuleListener() {

@@ -47,6 +47,8 @@ final class EqualReplicas {
             record.bandwidthMbps(),
             record.revision(),
             record.confirmedRevision(),
+            record.downReason(),
+            record.changedAtMillis(),
             record.modifiedIndex());
     for (PathVersion path : record.paths()) {
       hash =

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader.Page;
 
 class ListingMemoryTest {
@@ -56,7 +57,12 @@ class ListingMemoryTest {
 
   private static CompletableFuture<Page> startListing(ScriptedCluster cluster, int firstSlot) {
     CompletableFuture<Page> reply = new CompletableFuture<>();
-    cluster.replicas.getFirst().manager.getReader().listReservations(firstSlot, 100, reply);
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getReader()
+        .listReservations(ReservationFilter.ALL, firstSlot, 100, reply);
     return reply;
   }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.model.BlockedIngressListener.BlockedIngress;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
@@ -39,26 +38,6 @@ class PathRenewalTest {
   private void refuseRules(String switchId) {
     cluster.linkStates.setCondition(
         cluster.getState().getInventory().findSwitch(switchId), SwitchCondition.REFUSED_RULE);
-  }
-
-  private void reportRefusedMove() {
-    reportRefusedMove(installed.revision(), /* areHopsConfirmed= */ true);
-  }
-
-  private void reportRefusedMove(long installedPathRevision, boolean areHopsConfirmed) {
-    refuseRules("b");
-    reportBlockedIngress(installedPathRevision, areHopsConfirmed, List.of());
-  }
-
-  private void reportBlockedIngress(
-      long installedPathRevision, boolean areHopsConfirmed, List<Integer> lostHops) {
-    owner
-        .manager
-        .getBlockedIngressListener()
-        .onBlockedIngressChanged(
-            installed.slot(),
-            new BlockedIngress(getRecord(), installedPathRevision, areHopsConfirmed, lostHops));
-    cluster.advanceMillis(1000);
   }
 
   private void assertConfirmedBookings(long transitMbps, long directMbps) {
@@ -105,134 +84,32 @@ class PathRenewalTest {
   }
 
   @Test
-  void moveThatItsDestinationRefusesReturnsToTheWorkingPath() {
+  void moveThatATransitSwitchRefusesTakesAnotherPath() {
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(100);
+    assertConfirmedBookings(0, 10);
+    cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.UP);
-    assertEquals(10, cluster.getBookedMbps(2));
-    reportRefusedMove();
-    assertConfirmedBookings(10, 0);
-  }
-
-  @Test
-  void refusedMoveReturnsOnceToAWorkingPathThatCrossesAnotherFullTable() {
-    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.setLinkState(2, LinkState.DOWN);
     cluster.advanceMillis(100);
-    cluster.setLinkState(0, LinkState.UP);
-    refuseRules("x");
-    reportRefusedMove();
-    ReservationRecord renewed = getRecord();
-    assertArrayEquals(installed.getCurrentPath().labels(), renewed.getCurrentPath().labels());
-    assertEquals(2, renewed.paths().size());
-    cluster.advanceMillis(10_000);
-    assertEquals(renewed.revision(), getRecord().revision());
-    assertConfirmedBookings(10, 0);
-  }
-
-  @Test
-  void refusedMoveIsTornDownIfTheEarlierPathHasLostItsTransitRule() {
-    reportMissingRule(installed.revision());
-    long renewedRevision = getRecord().revision();
+    cluster.setLinkState(2, LinkState.UP);
     refuseRules("x");
     cluster.advanceMillis(1000);
-    reportRefusedMove(renewedRevision, /* areHopsConfirmed= */ false);
-    assertTeardownAndRestoration(10);
+    assertConfirmedBookings(0, 10);
   }
 
-  @Test
-  void returnToAPathThatHasLostItsTransitRuleIsTornDown() {
-    moveToDirectPath();
-    refuseRules("x");
-    reportRefusedMove();
-    reportRefusedMove(getRecord().revision(), /* areHopsConfirmed= */ false);
-    assertTeardownAndRestoration(10);
-  }
-
-  @Test
-  void refusedResizeIsTornDownIfItsIngressRuleIsLost() {
-    cluster.resize("r", 50);
-    cluster.advanceMillis(100);
-    reportRefusedMove(/* installedPathRevision= */ 0, /* areHopsConfirmed= */ true);
-    assertTeardownAndRestoration(50);
-  }
-
-  @Test
-  void refusedMoveReturnsToTheConfirmedPathIfItsIngressRuleIsLost() {
-    moveToDirectPath();
-    reportRefusedMove(/* installedPathRevision= */ 0, /* areHopsConfirmed= */ true);
-    assertArrayEquals(installed.getCurrentPath().labels(), getRecord().getCurrentPath().labels());
-    assertConfirmedBookings(10, 0);
-  }
-
-  private void moveToDirectPath() {
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(100);
-    cluster.setLinkState(0, LinkState.UP);
-  }
-
-  private void assertTeardownAndRestoration(long directMbps) {
-    assertEquals(ReservationRecord.Phase.DOWN, getRecord().phase());
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(3000);
-    assertConfirmedBookings(0, directMbps);
-  }
-
-  @Test
-  void refusedResizeIsTornDownIfItsEarlierPathLosesATransitRule() {
-    cluster.resize("r", 50);
-    cluster.advanceMillis(100);
-    refuseRules("x");
-    refuseRules("b");
-    reportBlockedIngress(installed.revision(), /* areHopsConfirmed= */ false, List.of(0));
-    assertTeardownAndRestoration(50);
-  }
-
-  @Test
-  void refusedResizeIsNotTornDownIfTheLostRuleIsThatOfTheFullTable() {
-    cluster.resize("r", 50);
-    cluster.advanceMillis(100);
-    refuseRules("x");
-    refuseRules("b");
-    reportBlockedIngress(installed.revision(), /* areHopsConfirmed= */ false, List.of(0, 1));
-    assertEquals(ReservationRecord.Phase.ACTIVE, getRecord().phase());
-  }
-
+  /** A switch that refuses a rule within its limit is faulty, and its owner retries the rule. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusedResizeIsNotTornDownForAnotherFullTableUnlessItsIngressRuleIsLost(
-      boolean isIngressLost) {
-    ScriptedCluster diamond = new ScriptedCluster("a x 10 1", "x b 10 1", "a y 100 5", "y b 100 5");
-    diamond.await(diamond.reserve(1, "r", "a", "b", 10));
-    long installedRevision = diamond.getState().findRecord("r").revision();
-    diamond.confirmsIngress = false;
-    diamond.resize("r", 50);
-    diamond.advanceMillis(100);
-    for (String switchId : List.of("x", "y")) {
-      diamond.linkStates.setCondition(
-          diamond.getState().getInventory().findSwitch(switchId), SwitchCondition.REFUSED_RULE);
-    }
-    ReservationRecord resized = diamond.getState().findRecord("r");
-    diamond
-        .replicas
-        .get(1)
-        .manager
-        .getBlockedIngressListener()
-        .onBlockedIngressChanged(
-            resized.slot(),
-            isIngressLost
-                ? new BlockedIngress(resized, 0, true, List.of())
-                : new BlockedIngress(resized, installedRevision, false, List.of(0)));
-    diamond.advanceMillis(3000);
-    ReservationRecord actual = diamond.getState().findRecord("r");
-    assertEquals(isIngressLost, actual.phase() == ReservationRecord.Phase.DOWN);
-    assertEquals(isIngressLost, actual.revision() != resized.revision());
-  }
-
-  @Test
-  void refusedResizeDoesNotReturnToANarrowerPath() {
-    cluster.resize("r", 50);
+  void moveThatAFaultyDestinationRefusesKeepsItsPathsAndRevision(boolean isOldPathBroken) {
+    cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(100);
-    reportRefusedMove();
-    assertConfirmedBookings(0, 50);
+    cluster.setLinkState(0, isOldPathBroken ? LinkState.DOWN : LinkState.UP);
+    long expectedRevision = getRecord().revision();
+    refuseRules("b");
+    cluster.advanceMillis(10_000);
+    assertEquals(expectedRevision, getRecord().revision());
+    assertEquals(2, getRecord().paths().size());
+    assertConfirmedBookings(0, 10);
   }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 
 /** A read must not show a state that is applied locally, but that a later read could still miss. */
@@ -22,7 +23,7 @@ class ReadVisibilityTest {
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     CompletableFuture<ReservationReader.Page> listing = new CompletableFuture<>();
     reader.getReservation("r", read);
-    reader.listReservations(0, 10, listing);
+    reader.listReservations(ReservationFilter.ALL, 0, 10, listing);
     cluster.advanceMillis(100);
     assertFalse(read.isDone(), "the read did not wait");
     assertFalse(listing.isDone(), "the listing did not wait");

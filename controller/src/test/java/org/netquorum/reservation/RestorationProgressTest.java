@@ -11,9 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.model.BlockedIngressListener;
-import org.netquorum.model.BlockedIngressListener.BlockedIngress;
-import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -77,6 +74,25 @@ class RestorationProgressTest {
   }
 
   @Test
+  void pathLeavesASuspectLinkOnceItCanAndNeverBecomesDown() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 10 2");
+    reservePath(cluster, "r", "a", "b", 10, 1000);
+    reservePath(cluster, "other", "a", "b", 10, 1000);
+    long expectedRevision = getRecord(cluster, "r").revision();
+    cluster.setLinkState(0, LinkState.SUSPECT);
+    cluster.advanceMillis(10_000);
+    assertEquals(expectedRevision, getRecord(cluster, "r").revision());
+
+    cluster.await(cluster.release("other"));
+    cluster.confirmsIngress = false;
+    cluster.advanceMillis(1000);
+    assertEquals(List.of(10L, 10L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(100);
+    assertEquals(List.of(0L, 10L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+  }
+
+  @Test
   void detourReturnsToItsShorterPathIfItKeepsAnotherReservationDown() {
     ScriptedCluster cluster = createRing(600);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "tight").phase());
@@ -129,93 +145,6 @@ class RestorationProgressTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"x", "b"})
-  void brokenPathIsDeletedFromAFullTableThatRefusesItsReplacement(String fullSwitch) {
-    ScriptedCluster cluster = new ScriptedCluster("a x 10 1", "a x 10 2", "x b 10 1");
-    reservePath(cluster, "r", "a", "b", 1, 1000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(100);
-    int switchIndex = cluster.getState().getInventory().findSwitch(fullSwitch);
-    cluster.linkStates.setCondition(switchIndex, SwitchCondition.REFUSED_RULE);
-    reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
-    cluster.advanceMillis(3000);
-    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
-
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(100);
-    assertEquals(0, cluster.getBookedMbps(0));
-    cluster.linkStates.setCondition(switchIndex, null);
-    cluster.advanceMillis(1000);
-    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
-    assertEquals(1, cluster.getBookedMbps(1));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {400, 3000})
-  void newPathStaysUnlessItsIngressIsBlocked(int lagMillis) {
-    ScriptedCluster cluster =
-        new ScriptedCluster(new FlowCacheLag(lagMillis), "a b 10 1", "a b 10 2");
-    reservePath(cluster, "r", "a", "b", 1, 1000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(100);
-    BlockedIngressListener listener = reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
-    listener.onBlockedIngressChanged(0, null);
-    cluster.linkStates.setCondition(
-        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
-    cluster.advanceMillis(10_000);
-    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
-
-    reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
-    cluster.advanceMillis(500);
-    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
-  }
-
-  @Test
-  void blockedIngressKeepsForwardingToAnIntactUnconfirmedPath() {
-    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 10 2", "a b 100 3");
-    reservePath(cluster, "r", "a", "b", 1, 1000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(100);
-    cluster.resize("r", 50);
-    cluster.advanceMillis(100);
-    cluster.linkStates.setCondition(
-        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
-    reportBlockedIngress(cluster, /* installedPathIndex= */ 1);
-    cluster.advanceMillis(10_000);
-    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
-    assertEquals(3, getRecord(cluster, "r").paths().size());
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, DOWN", "1, ACTIVE"})
-  void abandonedPathDoesNotKeepTheTableEntryThatItsReservationNeeds(
-      int installedPathIndex, Phase expectedPhase) {
-    ScriptedCluster cluster =
-        new ScriptedCluster("a b 10 1", "a x 10 2", "x b 10 2", "a y 10 3", "y b 10 3");
-    reservePath(cluster, "r", "a", "b", 1, 1000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    for (String id : List.of("x", "y")) {
-      cluster.advanceMillis(100);
-      cluster.linkStates.setCondition(
-          cluster.getState().getInventory().findSwitch(id), SwitchCondition.REFUSED_RULE);
-    }
-    assertEquals(3, getRecord(cluster, "r").paths().size());
-    reportBlockedIngress(cluster, installedPathIndex);
-    cluster.advanceMillis(1000);
-    assertEquals(expectedPhase, getRecord(cluster, "r").phase());
-
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(100);
-    cluster.linkStates.setCondition(cluster.getState().getInventory().findSwitch("x"), null);
-    cluster.advanceMillis(1000);
-    assertEquals(List.of(1L, 0L), List.of(cluster.getBookedMbps(1), cluster.getBookedMbps(3)));
-  }
-
-  @ParameterizedTest
   @CsvSource({"UP, false", "DAMPED, false", "STALE, true", "UNREACHABLE, true", "DOWN, true"})
   void delayedProposalMarksAPathDownUnlessItsLinkIsRepaired(
       LinkState linkState, boolean expectsChange) {
@@ -256,42 +185,6 @@ class RestorationProgressTest {
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
   }
 
-  /** Asserts the symptom of the known issue MINOR-17. */
-  @Test
-  void delayedTeardownStillAppliesAfterTheIngressWasUnblocked() {
-    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 10 2");
-    reservePath(cluster, "r", "a", "b", 1, 1000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(100);
-    cluster.linkStates.setCondition(
-        cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
-    cluster.replicas.getLast().withholdsProposals = true;
-    BlockedIngressListener listener = reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
-    cluster.advanceMillis(300);
-    listener.onBlockedIngressChanged(0, null);
-    assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
-    cluster.commit(cluster.withheldProposals.getFirst());
-    cluster.advanceMillis(100);
-    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase(), "MINOR-17 is fixed; expect ACTIVE");
-  }
-
-  /** Reports the ingress of "r" to a controller whose share does not contain its slot. */
-  private static BlockedIngressListener reportBlockedIngress(
-      ScriptedCluster cluster, int installedPathIndex) {
-    ReservationRecord record = getRecord(cluster, "r");
-    BlockedIngressListener listener =
-        cluster.replicas.getLast().manager.getBlockedIngressListener();
-    listener.onBlockedIngressChanged(
-        record.slot(),
-        new BlockedIngress(
-            record,
-            record.paths().get(installedPathIndex).revision(),
-            /* areHopsConfirmed= */ true,
-            List.of()));
-    return listener;
-  }
-
   @Test
   void workingPathStaysAlthoughAFullTableRefusesItsReplacement() {
     ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 100 2");
@@ -301,7 +194,7 @@ class RestorationProgressTest {
     cluster.advanceMillis(100);
     cluster.linkStates.setCondition(
         cluster.getState().getInventory().findSwitch("b"), SwitchCondition.REFUSED_RULE);
-    reportBlockedIngress(cluster, /* installedPathIndex= */ 0);
+
     cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(2, getRecord(cluster, "r").paths().size());

@@ -18,6 +18,7 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.ReservationCounts;
@@ -203,7 +204,7 @@ class WriteScenariosTest {
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     CompletableFuture<ReservationReader.Page> listing = new CompletableFuture<>();
     reader.getReservation("r", read);
-    reader.listReservations(0, 10, listing);
+    reader.listReservations(ReservationFilter.ALL, 0, 10, listing);
     var release = cluster.release("r");
     cluster.advanceMillis(100);
     assertEquals(

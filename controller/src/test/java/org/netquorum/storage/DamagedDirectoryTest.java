@@ -200,11 +200,11 @@ class DamagedDirectoryTest {
   @Test
   void newerFormatIsRefusedWithoutChanges() throws Exception {
     Path file = directory.resolve("manifest");
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 4);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 5);
     bytes.putInt(bytes.limit() - 4, DataDirectory.computeChecksum(bytes, 0, bytes.limit() - 4));
     Files.write(file, bytes.array());
     var failure = assertThrows(IOException.class, () -> new StorageHarness(directory));
-    assertTrue(failure.getMessage().contains("format version is 4"));
+    assertTrue(failure.getMessage().contains("format version is 5"));
     assertArrayEquals(bytes.array(), Files.readAllBytes(file));
   }
 }

@@ -44,7 +44,8 @@ final class PathRules {
       return Outcome.CONFLICT;
     }
     if (StateSize.estimateRecordBytes(
-            request.getIdBytes().size(), demand.match() != null, links.length)
+                request.getIdBytes().size(), demand.match() != null, links.length)
+            + StateSize.estimateOptionBytes(demand.options().toFields().length)
         > budget.computeFreeBytes(state)) {
       return Outcome.STATE_FULL;
     }

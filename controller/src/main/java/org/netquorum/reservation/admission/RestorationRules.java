@@ -65,23 +65,19 @@ final class RestorationRules {
     if (record == null
         || !record.hasSamePathSince(change.getExpectedRevision())
         || record.phase() == Phase.RELEASED
-        || (change.getRequiresUnconfirmedPath() && record.paths().size() <= 1)) {
+        || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
     } else if (candidates.isEmpty()
         && pending.proposal.getRestore().getInventoryRevision()
             != state.getInventory().getRevision()) {
       // The newer inventory may have a path.
       outcome = Outcome.CONFLICT;
-    } else if (candidates.isEmpty()
-        && !change.getRequiresUnconfirmedPath()
-        && hasWorkingPath(record)) {
+    } else if (candidates.isEmpty() && !change.getIsEviction() && hasWorkingPath(record)) {
       // The failure has ended, or the leader has not learned of it yet. The origin checks again.
       outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()) {
       outcome = Outcome.APPLIED;
-      if (record.phase() == Phase.ACTIVE) {
-        log.getWriter().addMarkDown(record.slot(), DownReason.values()[change.getDownReason()]);
-      }
+      writeDownReason(record, DownReason.values()[change.getDownReason()]);
     } else {
       outcome =
           pathRules.moveRecord(
@@ -92,6 +88,12 @@ final class RestorationRules {
               /* isAwaited= */ false);
       if (outcome == Outcome.CONFLICT && trySearch(pending, record, candidates)) {
         return;
+      }
+      if (record.phase() == Phase.DOWN
+          && outcome != Outcome.APPLIED
+          && outcome != Outcome.CONFLICT) {
+        // The origin has found a path, but cannot see the limit that refuses it.
+        writeDownReason(record, DownReason.NO_CAPACITY);
       }
     }
     if (record != null && outcome == Outcome.APPLIED) {
@@ -104,6 +106,22 @@ final class RestorationRules {
         pending.createContext(
             DecisionCause.values()[change.getCause()],
             change.hasCauseLink() ? change.getCauseLink() : DecisionContext.NO_LINK));
+  }
+
+  private void writeDownReason(ReservationRecord record, DownReason reason) {
+    if (record.phase() == Phase.ACTIVE) {
+      log.getWriter().addMarkDown(record.slot(), reason);
+    } else if (record.downReason() != reason) {
+      log.addKey(ReservationKeys.hashId(record.id()));
+      log.getWriter().addSetDownReason(record.slot(), reason);
+    }
+  }
+
+  private boolean isEvictable(ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    return path != null
+        && path.revision() > record.confirmedRevision()
+        && state.getBookings().crossesOverbookedSwitch(path.links());
   }
 
   private boolean hasWorkingPath(ReservationRecord record) {

@@ -22,7 +22,7 @@ import org.netquorum.runtime.WorkClass;
 public final class RenewalProposer implements MissingRuleListener {
   private static final int MAX_BATCH_SIZE = 64;
 
-  private record Renewal(int slot, long expectedRevision, long pathRevision) {}
+  private record Renewal(int slot, long pathRevision) {}
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
@@ -42,15 +42,11 @@ public final class RenewalProposer implements MissingRuleListener {
   @Override
   public void onRuleMissing(int slot, long pathRevision) {
     EncodedRecord record = state.getState().viewRecord(slot);
-    if (record != null && pathRevision <= record.getConfirmedRevision()) {
-      renewPath(slot, pathRevision, pathRevision);
-    }
-  }
-
-  /** Has no effect once the record has left the path that it had at {@code expectedRevision}. */
-  public void renewPath(int slot, long expectedRevision, long pathRevision) {
-    Renewal renewal = new Renewal(slot, expectedRevision, pathRevision);
-    if (isApplicable(renewal) && pendingRenewals.add(renewal)) {
+    Renewal renewal = new Renewal(slot, pathRevision);
+    if (record != null
+        && pathRevision <= record.getConfirmedRevision()
+        && isApplicable(renewal)
+        && pendingRenewals.add(renewal)) {
       if (queuedRenewals.isEmpty()) {
         scheduler.execute(this::proposeQueued);
       }
@@ -61,7 +57,7 @@ public final class RenewalProposer implements MissingRuleListener {
   private boolean isApplicable(Renewal renewal) {
     ReservationRecord record = state.getRecord(renewal.slot());
     return record != null
-        && record.hasSamePathSince(renewal.expectedRevision())
+        && record.hasSamePathSince(renewal.pathRevision())
         && record.findRenewablePath(renewal.pathRevision()) != null;
   }
 
@@ -75,7 +71,7 @@ public final class RenewalProposer implements MissingRuleListener {
         restore
             .addChangesBuilder()
             .setSlot(renewal.slot())
-            .setExpectedRevision(renewal.expectedRevision())
+            .setExpectedRevision(renewal.pathRevision())
             .setRenewedPathRevision(renewal.pathRevision());
       }
       log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore), batch);

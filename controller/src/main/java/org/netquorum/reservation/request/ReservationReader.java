@@ -3,8 +3,11 @@ package org.netquorum.reservation.request;
 import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
@@ -12,7 +15,6 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.LinkBookings;
@@ -28,7 +30,10 @@ public final class ReservationReader {
   public record Page(List<ReservationView> reservations, int nextSlot) {}
 
   /** The approximate JSON size of a reservation without its ids and its path. */
-  private static final int RESERVATION_BYTES = 384;
+  private static final int RESERVATION_BYTES = 480;
+
+  /** The size of an escaped control character. */
+  private static final long MAX_JSON_CHARACTER_BYTES = 6;
 
   /** The approximate JSON size of a hop without its switch id. */
   private static final int HOP_BYTES = 48;
@@ -84,16 +89,15 @@ public final class ReservationReader {
   }
 
   /**
-   * Lists in slot order, so a reservation that exists throughout a listing is on exactly one page.
+   * Lists in slot order, so a reservation that passes {@code filter} throughout a listing is on
+   * exactly one page.
    */
-  public void listReservations(int firstSlot, int pageSize, CompletableFuture<Page> reply) {
+  public void listReservations(
+      ReservationFilter filter, int firstSlot, int pageSize, CompletableFuture<Page> reply) {
     readRecords(
         ReplicatedLog.ALL_KEYS,
         reply,
-        () -> {
-          Page page = capturePage(firstSlot, pageSize);
-          log.runWhenVisibleInBothClasses(log.getAppliedIndex(), reply, () -> reply.complete(page));
-        });
+        () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply));
   }
 
   /** Returns the JSON size at which a page ends, even with fewer than {@code pageSize} elements. */
@@ -101,24 +105,29 @@ public final class ReservationReader {
     return 1024L * pageSize + (32 << 10);
   }
 
-  private Page capturePage(int firstSlot, int pageSize) {
+  private Page capturePage(ReservationFilter filter, int firstSlot, int pageSize) {
+    IntPredicate isSelected = filter.createSlotTest(state.getState());
     List<ReservationView> views = new ArrayList<>();
     long freeBytes = getMaxPageBytes(pageSize);
-    int slot = firstSlot;
-    for (; slot < state.getSlotLimit() && views.size() < pageSize && freeBytes > 0; slot++) {
-      ReservationRecord record = state.getRecord(slot);
-      if (record != null && record.phase() != Phase.RELEASED) {
+    int slotLimit = state.getSlotLimit();
+    for (int slot = firstSlot; slot < slotLimit; slot++) {
+      if (isSelected.test(slot)) {
+        if (views.size() == pageSize || freeBytes <= 0) {
+          return new Page(views, slot);
+        }
+        ReservationRecord record = Objects.requireNonNull(state.getRecord(slot));
         views.add(new ReservationView(record, state.getInventory(), record.isConfirmed()));
         freeBytes -= estimateJsonBytes(record);
       }
     }
-    return new Page(views, slot < state.getSlotLimit() ? slot : 0);
+    return new Page(views, /* nextSlot= */ 0);
   }
 
   private long estimateJsonBytes(ReservationRecord record) {
     long sizeBytes =
         RESERVATION_BYTES
             + Utf8.encodedLength(record.id())
+            + MAX_JSON_CHARACTER_BYTES * record.demand().options().description().length()
             + getIdBytes(record.demand().source())
             + 2 * getIdBytes(record.demand().destination());
     PathVersion path = record.getCurrentPath();
@@ -139,12 +148,15 @@ public final class ReservationReader {
    * ApiException}.
    */
   public <T> void readBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
-    log.read(ReplicatedLog.ALL_KEYS, reply, () -> sendResult(query, reply));
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () -> sendResult(() -> query.apply(state.getBookings()), reply));
   }
 
-  private <T> void sendResult(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+  private <T> void sendResult(Supplier<T> query, CompletableFuture<T> reply) {
     try {
-      T result = query.apply(state.getBookings());
+      T result = query.get();
       log.runWhenVisibleInBothClasses(log.getAppliedIndex(), reply, () -> reply.complete(result));
     } catch (ApiException error) {
       log.runWhenVisibleInBothClasses(

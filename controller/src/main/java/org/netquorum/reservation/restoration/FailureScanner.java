@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
@@ -29,24 +28,30 @@ import org.netquorum.runtime.WorkScheduler;
 
 /**
  * Finds the reservations that need a new path, from the current state alone, so that restoration
- * survives any failover. The live controllers divide the slots among themselves, and each also
- * checks the other shares in random order, until it has seen each without a broken path, in case a
+ * survives any failover. A failure marks the records on its links as <em>candidates</em>, and a
+ * record stays one until a scan finds no action for it. The live controllers divide the slots among
+ * themselves. Each also scans the candidates of the other shares in random order, in case a
  * controller is alive but makes no progress.
  */
 public final class FailureScanner implements ReservationTable.Listener {
   private static final long POLL_NANOS = 10_000_000L;
   private static final long RESCAN_NANOS = 300_000_000L;
 
-  /** The minimum time between the scans that retry down records after a link has changed. */
-  private static final long DOWN_SCAN_NANOS = RESCAN_NANOS / 5;
+  /** The minimum time between the scans that follow a change of a link without a new candidate. */
+  private static final long RETRY_SCAN_NANOS = RESCAN_NANOS / 5;
 
-  private static final int SLOTS_PER_TASK = 4096;
+  private static final int SLOTS_PER_TASK = 1024;
 
   /** Below 1, since requests also change the affected records of a share that has stalled. */
   private static final double STALLED_RATIO = 0.9;
 
   /** The slots equal to {@code rank} modulo {@code count}. */
-  record Share(int rank, int count) {}
+  record Share(int rank, int count) {
+    /** Returns the first slot of this share that is at least {@code firstSlot}. */
+    int findNextSlot(int firstSlot) {
+      return firstSlot + Math.floorMod(rank - firstSlot, count);
+    }
+  }
 
   /** Receives the records that need a path; one may be reported repeatedly. */
   public interface Sink {
@@ -71,8 +76,8 @@ public final class FailureScanner implements ReservationTable.Listener {
   /** In a storm every poll finds a new failure, so scans are background work. */
   private final WorkScheduler<Job> stateJobs;
 
-  /** The slots of the records that are down, in all shares. */
-  private final BitSet downSlots = new BitSet();
+  /** The slots of the candidates, in all shares. */
+  private final BitSet candidates = new BitSet();
 
   /** The affected records that the last rescan found in another controller's share. */
   private final List<ReservationRecord> suspectedRecords = new ArrayList<>();
@@ -81,17 +86,14 @@ public final class FailureScanner implements ReservationTable.Listener {
   private long polledFailureCount;
   private long scannedChangeCount;
   private long nextRescanNanos;
-  private long nextDownScanNanos;
+  private long nextRetryScanNanos;
 
   private int runningScanCount;
   private int linkQuarter;
   private boolean needsScan;
-
-  /** The ranks of the shares that may have a path across a failed link. */
-  private final BitSet linkCheckRanks = new BitSet();
-
-  /** The ranks of the shares that may have a path that an inventory change has broken. */
-  private final BitSet inventoryCheckRanks = new BitSet();
+  private boolean needsAllLinks;
+  private BitSet polledAvoidedSwitches = new BitSet();
+  private Inventory polledInventory;
 
   public FailureScanner(
       ReplicatedLog log,
@@ -112,8 +114,9 @@ public final class FailureScanner implements ReservationTable.Listener {
     this.health = health;
     this.random = random;
     this.sink = sink;
+    polledInventory = state.getInventory();
     nextRescanNanos = scheduler.getNanos();
-    nextDownScanNanos = nextRescanNanos;
+    nextRetryScanNanos = nextRescanNanos;
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
@@ -128,83 +131,77 @@ public final class FailureScanner implements ReservationTable.Listener {
   @Override
   public void onRecordChanged(RecordChange change) {
     int slot = change.getSlot();
-    EncodedRecord before = change.getBefore();
     EncodedRecord after = change.getAfter();
-    if (after != null && after.getPhase() == Phase.DOWN) {
-      downSlots.set(slot);
-    } else if (before != null && before.getPhase() == Phase.DOWN) {
-      downSlots.clear(slot);
-    }
-    if (after != null
-        && slot % share.count() == share.rank()
-        && after.getPhase() == Phase.ACTIVE
-        && !after.isConfirmed()) {
+    if (after == null || after.getPhase() == Phase.RELEASED) {
+      removeCandidate(slot);
+    } else if (after.getPhase() == Phase.DOWN) {
+      candidates.set(slot);
+    } else if (!after.isConfirmed() && share.findNextSlot(slot) == slot) {
       ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
       if (pathHealth.needsPath(record)) {
-        linkCheckRanks.set(share.rank());
+        candidates.set(slot);
         sink.addAffected(record);
       }
     }
   }
 
+  /** No link state shows a path over its delay bound, so each longer delay is a failure. */
   @Override
   public void onInventoryChanged(Inventory inventory) {
-    // A longer delay or a removal may break paths in any share.
-    requestFullScan();
-  }
-
-  private void requestFullScan() {
-    requestLinkScan();
-    inventoryCheckRanks.set(0, share.count());
-  }
-
-  private void requestLinkScan() {
-    needsScan = true;
-    linkCheckRanks.set(0, share.count());
+    Inventory previous = polledInventory;
+    polledInventory = inventory;
+    if (inventory.sharesGraph(previous)) {
+      return;
+    }
+    int linkCount = Math.min(previous.getDirectedLinkCount(), inventory.getDirectedLinkCount());
+    for (int link = 0; link < linkCount; link += 2) {
+      if (inventory.getDelayMicros(link) > previous.getDelayMicros(link)
+          || (inventory.isLinkRemoved(link) && !previous.isLinkRemoved(link))) {
+        addCandidates(link);
+      }
+    }
   }
 
   @Override
   public void onSnapshotLoaded() {
-    downSlots.clear();
-    if (state.getCounts().down() > 0) {
-      state
-          .copyRecords()
-          .filter(record -> record.phase() == Phase.DOWN)
-          .forEach(record -> downSlots.set(record.slot()));
-    }
-    requestFullScan();
+    candidates.clear();
+    candidates.set(0, state.getSlotLimit());
+    needsScan = true;
   }
 
   private void poll() {
     if (!log.isReady() || runningScanCount > 0) {
       return;
     }
-    boolean hasAvoidedSwitchChange = pathHealth.pollAvoidedSwitchChange();
-    if (hasNewFailure() || hasAvoidedSwitchChange) {
-      requestLinkScan();
-    }
+    IntPredicate isFailed = pathHealth.createFailureTest();
+    pollFailures(isFailed);
+    pollAvoidedSwitches();
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
-    if (isRescanDue || needsScan) {
+    if (isRescanDue || needsScan || needsAllLinks) {
       updateShare();
     }
     if (isRescanDue) {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
-      if (hasFailedLink()) {
-        requestLinkScan();
-      }
+      // For failures that the view reported while they were stale, and for later paths across one.
+      linkQuarter = (linkQuarter + 1) % 4;
+      checkLinks(isFailed, linkQuarter, linkQuarter + 1);
+    }
+    if (needsAllLinks) {
+      needsAllLinks = false;
+      needsScan = true;
+      checkLinks(isFailed, 0, 4);
     }
     boolean mayRescan = !sink.hasBacklog();
-    needsScan |= isRescanDue && mayRescan && linkCheckRanks.get(share.rank());
     // A link may have come up.
-    boolean mayRestoreDown =
+    boolean isRetryDue =
         isRescanDue
             || (linkStates.getChangeCount() != scannedChangeCount
-                && scheduler.getNanos() - nextDownScanNanos >= 0);
-    if (needsScan || (mayRescan && mayRestoreDown && !downSlots.isEmpty())) {
+                && scheduler.getNanos() - nextRetryScanNanos >= 0);
+    if (needsScan || (mayRescan && isRetryDue && !candidates.isEmpty())) {
       scannedChangeCount = linkStates.getChangeCount();
-      nextDownScanNanos = scheduler.getNanos() + DOWN_SCAN_NANOS;
-      new Scan(share.rank(), needsScan, sink::addAffected).submitTask();
+      nextRetryScanNanos = scheduler.getNanos() + RETRY_SCAN_NANOS;
       needsScan = false;
+      new Scan(share, sink::addAffected).submitTask();
     }
     if (isRescanDue && mayRescan) {
       sampleOtherShare();
@@ -214,44 +211,71 @@ public final class FailureScanner implements ReservationTable.Listener {
   private void updateShare() {
     Share previous = share;
     share = computeShare();
-    if (!share.equals(previous)) {
-      linkCheckRanks.clear();
-      inventoryCheckRanks.clear();
-      // No link state shows a path over its delay bound that another controller has left behind.
-      requestFullScan();
-    }
+    needsAllLinks |= !share.equals(previous);
   }
 
-  /** Returns whether a link that carries a reservation may have failed since the last call. */
-  private boolean hasNewFailure() {
+  private void pollFailures(IntPredicate isFailed) {
     long firstNumber = polledFailureCount;
     polledFailureCount = linkStates.getFailureCount();
-    IntPredicate isFailed = pathHealth.createFailureTest();
-    for (long number = firstNumber; number < polledFailureCount; number++) {
+    for (long number = firstNumber; number < polledFailureCount && !needsAllLinks; number++) {
       int link = linkStates.getFailedLink(number);
-      if (link < 0 || (isFailed.test(link) && isReserved(state.getBookings(), link))) {
-        return true;
+      if (link < 0) {
+        needsAllLinks = true;
+      } else {
+        checkLink(isFailed, link);
       }
     }
-    return false;
   }
 
-  /** Checks a quarter of the links, for failures that the view reported while they were stale. */
-  private boolean hasFailedLink() {
+  private void pollAvoidedSwitches() {
+    BitSet previous = polledAvoidedSwitches;
+    polledAvoidedSwitches = pathHealth.getAvoidedSwitches();
+    Inventory inventory = state.getInventory();
+    if (!polledAvoidedSwitches.equals(previous)) {
+      polledAvoidedSwitches.stream()
+          .filter(
+              switchIndex -> !previous.get(switchIndex) && switchIndex < inventory.getSwitchCount())
+          .flatMap(switchIndex -> IntStream.of(inventory.getOutgoingLinks(switchIndex)))
+          .forEach(this::addCandidates);
+    }
+  }
+
+  private void checkLinks(IntPredicate isFailed, int firstQuarter, int endQuarter) {
+    int linkCount = state.getInventory().getDirectedLinkCount() / 2;
+    for (int link = firstQuarter * linkCount / 4; link < endQuarter * linkCount / 4; link++) {
+      checkLink(isFailed, 2 * link);
+    }
+  }
+
+  private void checkLink(IntPredicate isFailed, int link) {
     LinkBookings bookings = state.getBookings();
-    int linkCount = bookings.getInventory().getDirectedLinkCount() / 2;
-    linkQuarter = (linkQuarter + 1) % 4;
-    IntPredicate isFailed = pathHealth.createFailureTest();
-    for (int link = linkQuarter * linkCount / 4; link < (linkQuarter + 1) * linkCount / 4; link++) {
-      if (isFailed.test(2 * link) && isReserved(bookings, 2 * link)) {
-        return true;
-      }
+    if (link < bookings.getInventory().getDirectedLinkCount()
+        && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0
+        && isFailed.test(link)) {
+      addCandidates(link);
     }
-    return false;
   }
 
-  private static boolean isReserved(LinkBookings bookings, int link) {
-    return bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0;
+  /** Adds the records on both directions of {@code link}. */
+  private void addCandidates(int link) {
+    state.getIndex().forEachOnLink(link, candidates::set);
+    state.getIndex().forEachOnLink(link ^ 1, candidates::set);
+    needsScan = true;
+  }
+
+  private void removeCandidate(int slot) {
+    if (candidates.get(slot)) {
+      candidates.clear(slot);
+    }
+  }
+
+  /** Returns the first candidate of {@code scanned} that is at least {@code firstSlot}, or -1. */
+  private int findNextCandidate(Share scanned, int firstSlot) {
+    int slot = candidates.nextSetBit(scanned.findNextSlot(firstSlot));
+    while (slot >= 0 && scanned.findNextSlot(slot) != slot) {
+      slot = candidates.nextSetBit(scanned.findNextSlot(slot));
+    }
+    return slot;
   }
 
   private Share computeShare() {
@@ -273,15 +297,12 @@ public final class FailureScanner implements ReservationTable.Listener {
    */
   private void sampleOtherShare() {
     if (suspectedRecords.isEmpty()) {
-      int[] ranks =
-          IntStream.range(0, share.count())
-              .filter(rank ->
-                  rank != share.rank() && (linkCheckRanks.get(rank) || !downSlots.isEmpty()))
-              .toArray();
-      if (ranks.length > 0) {
-        int rank = ranks[random.nextInt(ranks.length)];
-        new Scan(rank, linkCheckRanks.get(rank), suspectedRecords::add).submitTask();
-      }
+      int firstRank = candidates.isEmpty() ? 0 : random.nextInt(share.count());
+      IntStream.range(firstRank, firstRank + share.count())
+          .mapToObj(rank -> new Share(rank % share.count(), share.count()))
+          .filter(other -> !other.equals(share) && findNextCandidate(other, 0) >= 0)
+          .findFirst()
+          .ifPresent(other -> new Scan(other, suspectedRecords::add).submitTask());
       return;
     }
     List<ReservationRecord> unchanged = new ArrayList<>();
@@ -297,76 +318,46 @@ public final class FailureScanner implements ReservationTable.Listener {
     suspectedRecords.clear();
   }
 
-  /**
-   * One pass over a share. It clears the share's pending checks, and sets those that must recur.
-   */
+  /** One pass over the candidates of a share. */
   private final class Scan implements Job {
-    private final int rank;
-    private final int stride = share.count();
+    private final Share scanned;
     private final Consumer<ReservationRecord> onFound;
-
-    /** Whether it tests the links of every record, and not only which records are down. */
-    private final boolean checksLinks;
-
-    /** Whether it decodes every record. */
-    private final boolean checksInventory;
-
     private int nextSlot;
 
-    Scan(int rank, boolean checksLinks, Consumer<ReservationRecord> onFound) {
-      this.rank = rank;
-      this.checksLinks = checksLinks;
+    Scan(Share scanned, Consumer<ReservationRecord> onFound) {
+      this.scanned = scanned;
       this.onFound = onFound;
-      nextSlot = rank;
-      checksInventory = checksLinks && inventoryCheckRanks.get(rank);
-      if (checksLinks) {
-        linkCheckRanks.clear(rank);
-        inventoryCheckRanks.clear(rank);
-      }
     }
 
+    /** If the job is refused, its slots remain candidates for the next rescan. */
     void submitTask() {
       if (stateJobs.trySubmit(WorkClass.BACKGROUND, ClientId.LOCAL, this)) {
         runningScanCount++;
-      } else {
-        repeatChecks(checksInventory);
-      }
-    }
-
-    private void repeatChecks(boolean includesInventory) {
-      linkCheckRanks.set(rank);
-      if (includesInventory) {
-        inventoryCheckRanks.set(rank);
       }
     }
 
     @Override
     public void run() {
       runningScanCount--;
-      int endSlot = Math.min(state.getSlotLimit(), nextSlot + SLOTS_PER_TASK * stride);
-      IntPredicate isFailed = pathHealth.createFailureTest();
-      for (; nextSlot < endSlot; nextSlot += stride) {
-        if (sink.isQueued(nextSlot)) {
-          if (!downSlots.get(nextSlot)) {
-            repeatChecks(checksInventory);
-          }
-        } else if (checksInventory
-            || downSlots.get(nextSlot)
-            || (checksLinks && state.usesAny(nextSlot, _ -> false, isFailed))) {
-          checkRecord(state.getRecord(nextSlot));
+      for (int count = 0; count < SLOTS_PER_TASK; count++) {
+        int slot = findNextCandidate(scanned, nextSlot);
+        if (slot < 0) {
+          return;
+        }
+        nextSlot = slot + 1;
+        if (!sink.isQueued(slot)) {
+          checkRecord(slot);
         }
       }
-      if (endSlot < state.getSlotLimit()) {
-        submitTask();
-      }
+      submitTask();
     }
 
-    private void checkRecord(@Nullable ReservationRecord record) {
+    private void checkRecord(int slot) {
+      ReservationRecord record = state.getRecord(slot);
       if (record != null && pathHealth.needsPath(record)) {
-        if (record.phase() != Phase.DOWN) {
-          repeatChecks(checksInventory && pathHealth.isBrokenByInventory(record));
-        }
         onFound.accept(record);
+      } else {
+        removeCandidate(slot);
       }
     }
   }

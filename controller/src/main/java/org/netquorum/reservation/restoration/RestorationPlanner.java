@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.PathPlanner;
@@ -25,20 +26,26 @@ final class RestorationPlanner {
 
   /**
    * {@code mayHavePath} is true if there are no candidates, but a later search might find one.
-   * {@code blockingLinks} are the full links that keep a record down.
+   * {@code blockingLinks} are the full links that keep a record down. {@code downReason} tells why
+   * there are no candidates, and is {@code NONE} if the view cannot tell.
    */
   record Plan(
       ReservationRecord record,
       List<Route> candidates,
       boolean mayHavePath,
-      IntList blockingLinks) {
+      IntList blockingLinks,
+      DownReason downReason) {
     Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
-      this(record, candidates, mayHavePath, IntList.of());
+      this(record, candidates, mayHavePath, IntList.of(), DownReason.NO_CAPACITY);
     }
 
     Plan filterCandidates(Predicate<Route> isUsable) {
       return new Plan(
-          record, candidates.stream().filter(isUsable).toList(), mayHavePath, blockingLinks);
+          record,
+          candidates.stream().filter(isUsable).toList(),
+          mayHavePath,
+          blockingLinks,
+          downReason);
     }
   }
 
@@ -85,13 +92,18 @@ final class RestorationPlanner {
             : NOT_SEARCHED;
     List<Route> candidates = restoration.candidates();
     if (candidates.isEmpty()) {
+      IntList blockingLinks =
+          record.phase() == Phase.DOWN && restoration.excludedFull()
+              ? IntList.of(planner.findBlockingLinks(bookings, record))
+              : IntList.of();
       return new Plan(
           record,
           candidates,
           !isRetry && planner.mayHavePath(bookings, record, restoration),
-          record.phase() == Phase.DOWN && restoration.excludedFull()
-              ? IntList.of(planner.findBlockingLinks(bookings, record))
-              : IntList.of());
+          blockingLinks,
+          blockingLinks.isEmpty()
+              ? planner.findDownReason(bookings, record, restoration)
+              : DownReason.NO_CAPACITY);
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();

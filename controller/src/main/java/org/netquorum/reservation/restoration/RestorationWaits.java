@@ -7,9 +7,10 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
 
 /**
- * Bounds the time for which a restoration waits for links without a reported state, or for a
- * flapping link to return. A reservation that is marked down loses its bookings to new requests, so
- * neither a failover nor a flap must cause that.
+ * Bounds the time for which a restoration waits for links without a reported state, for a flapping
+ * link to return, or for the confirmation of a path that a switch may have accepted. A reservation
+ * that is marked down loses its bookings to new requests, so neither a failover nor a flap must
+ * cause that.
  */
 final class RestorationWaits {
   private static final long TIMEOUT_NANOS = PathPlanner.STALE_VIEW_TIMEOUT_NANOS;
@@ -20,12 +21,17 @@ final class RestorationWaits {
 
   /** Records a search without a usable result, and returns whether {@code record} may wait. */
   boolean recordFailedSearch(ReservationRecord record, long nowNanos) {
+    return recordFailedSearch(record, nowNanos, /* extraNanos= */ 0);
+  }
+
+  /** Waits {@code extraNanos} longer. */
+  boolean recordFailedSearch(ReservationRecord record, long nowNanos, long extraNanos) {
     Wait wait = waitsBySlot.get(record.slot());
     if (wait == null || !record.hasSamePathSince(wait.record().revision())) {
       wait = new Wait(record, nowNanos);
       waitsBySlot.put(record.slot(), wait);
     }
-    return nowNanos - wait.startNanos() < TIMEOUT_NANOS;
+    return nowNanos - wait.startNanos() < TIMEOUT_NANOS + extraNanos;
   }
 
   void forEachRecord(Consumer<ReservationRecord> action) {

@@ -7,16 +7,16 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.BlockedIngressListener;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.FlowCacheLag;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -25,7 +25,7 @@ import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
-import org.netquorum.reservation.installation.RenewalProposer;
+import org.netquorum.reservation.restoration.RestorationAction.Kind;
 import org.netquorum.reservation.restoration.RestorationPlanner.Plan;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.LinkBookings;
@@ -33,7 +33,6 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
-import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.InFlightWindow;
 import org.netquorum.runtime.Job;
@@ -45,16 +44,9 @@ import org.netquorum.runtime.WorkScheduler;
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
  * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
- *
- * <p>Detours can fill the memory for reservations. While it is nearly full, they therefore move to
- * paths with fewer hops once those exist. Paths on the full links that keep a record down move to
- * ones with less delay.
  */
 public final class Restorer
-    implements BlockedIngressListener,
-        DecisionListener,
-        ReservationTable.Listener,
-        FailureScanner.Sink {
+    implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
   /**
@@ -68,30 +60,29 @@ public final class Restorer
 
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
-  private static final long DETOUR_SCAN_PERIOD_NANOS = 250_000_000L;
+  private static final long REOPTIMIZATION_PERIOD_NANOS = 250_000_000L;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final WorkScheduler<Job> searches;
   private final PathHealth pathHealth;
-  private final RenewalProposer renewals;
+
   private final FailureScanner scanner;
   private final ReservationCounters counters;
   private final InFlightWindow window;
   private final StateLimit stateLimit;
   private final Supplier<FlowCacheLag> flowCacheLag;
-  private final DetourScanner detours;
-  private final BlockerScanner blockers;
+  private final Reoptimizer reoptimizer;
 
   /** Records whose current path is broken. */
   private final PlanningQueue brokenRecords;
 
-  /** Records that are down, or cannot be installed since a switch is unreachable. */
+  /** Records with any other action. */
   private final PlanningQueue retriedRecords;
 
   /** Records whose path works, but may be longer than necessary. */
-  private final PlanningQueue detouredRecords;
+  private final PlanningQueue reoptimizedRecords;
 
   /** The slots in the window: first until their change is decided. */
   private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
@@ -105,10 +96,6 @@ public final class Restorer
 
   private final RestorationWaits waits = new RestorationWaits();
 
-  /** The moves that the ingresses of this controller cannot complete at present. */
-  private final Int2ObjectOpenHashMap<BlockedIngress> blockedIngressesBySlot =
-      new Int2ObjectOpenHashMap<>();
-
   public Restorer(
       ReservationLog log,
       ReservationStateMachine state,
@@ -116,7 +103,6 @@ public final class Restorer
       WorkScheduler<Job> searches,
       PathPlanner planner,
       PathHealth pathHealth,
-      RenewalProposer renewals,
       ReservationCounters counters,
       StateLimit stateLimit,
       Supplier<FlowCacheLag> flowCacheLag,
@@ -126,26 +112,20 @@ public final class Restorer
     this.scheduler = scheduler;
     this.searches = searches;
     this.pathHealth = pathHealth;
-    this.renewals = renewals;
+
     this.counters = counters;
     this.stateLimit = stateLimit;
     this.flowCacheLag = flowCacheLag;
-    detours = new DetourScanner(state);
-    blockers = new BlockerScanner(state);
+    reoptimizer = new Reoptimizer(state, pathHealth, stateLimit::isNearlyFull);
     brokenRecords =
-        new PlanningQueue(planner, /* isRetry= */ false, pathHealth::needsPath, this::proposeBatch);
+        new PlanningQueue(
+            planner, /* isRetry= */ false, pathHealth::needsPath, this::proposeRestorations);
     retriedRecords =
         new PlanningQueue(
-            planner,
-            /* isRetry= */ true,
-            record -> pathHealth.needsPath(record) || isBlockedByOwnRules(record),
-            this::proposeBatch);
-    detouredRecords =
+            planner, /* isRetry= */ true, pathHealth::needsPath, this::proposeRestorations);
+    reoptimizedRecords =
         new PlanningQueue(
-            planner,
-            /* isRetry= */ true,
-            record -> record.getCurrentPath() != null && !pathHealth.hasFullDestination(record),
-            this::proposeShortcuts);
+            planner, /* isRetry= */ true, pathHealth::canReoptimize, this::proposeImprovements);
     scanner = createScanner.apply(this);
 
     window =
@@ -160,23 +140,25 @@ public final class Restorer
           requestBatches();
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
-    scheduler.repeat(DETOUR_SCAN_PERIOD_NANOS, this::scanDetours);
+    scheduler.repeat(REOPTIMIZATION_PERIOD_NANOS, this::selectReoptimizations);
   }
 
-  private void scanDetours() {
-    if (!detouredRecords.hasSlots() && !detouredRecords.isPlanning) {
-      IntConsumer addSlot = slot -> detouredRecords.slots.addSlot(/* group= */ 0, slot);
-      blockers.scanSlots(addSlot);
-      if (stateLimit.isNearlyFull()) {
-        detours.scanSlots(scanner.getShare(), addSlot);
-      }
+  private void selectReoptimizations() {
+    if (!reoptimizedRecords.hasSlots() && !reoptimizedRecords.isPlanning) {
+      reoptimizer.selectSlots(
+          scanner.getShare(), slot -> reoptimizedRecords.slots.addSlot(/* group= */ 0, slot));
     }
   }
 
   @Override
   public void addAffected(ReservationRecord record) {
     if (!proposalsBySlot.containsKey(record.slot())) {
-      (pathHealth.isBroken(record) ? brokenRecords : retriedRecords).addRecord(record);
+      RestorationAction action = pathHealth.selectAction(record);
+      // Records with the same failed link, or else the same source, tend to fail alike.
+      int group =
+          action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
+      (action.kind() == Kind.RESTORE ? brokenRecords : retriedRecords)
+          .slots.addSlot(group, record.slot());
       requestBatches();
     }
   }
@@ -186,39 +168,18 @@ public final class Restorer
     return brokenRecords.slots.containsSlot(slot);
   }
 
-  @Override
-  public void onBlockedIngressChanged(int slot, @Nullable BlockedIngress blocked) {
-    if (blocked == null) {
-      blockedIngressesBySlot.remove(slot);
-    } else {
-      blockedIngressesBySlot.put(slot, blocked);
-    }
-  }
-
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
   private void retryWaitingRecords() {
-    waits.retainIf(this::isStillBroken);
+    waits.retainIf(this::mayBecomeDown);
     if (!hasBacklog()) {
       waits.forEachRecord(this::addAffected);
-      blockedIngressesBySlot.values().stream()
-          .map(BlockedIngress::record)
-          .filter(record -> pathHealth.isDeadlocked(record) || isBlockedByOwnRules(record))
-          .forEach(this::addAffected);
-      blockedIngressesBySlot.values().forEach(this::revertRefusedMove);
     }
   }
 
-  private void revertRefusedMove(BlockedIngress blocked) {
-    ReservationRecord record = blocked.record();
-    PathVersion path = pathHealth.findReturnPath(blocked);
-    if (path != null) {
-      renewals.renewPath(record.slot(), record.revision(), path.revision());
-    }
-  }
-
-  private boolean isStillBroken(ReservationRecord earlier) {
+  private boolean mayBecomeDown(ReservationRecord earlier) {
     ReservationRecord record = state.findSamePath(earlier);
-    return record != null && pathHealth.isBroken(record);
+    Kind kind = record == null ? Kind.NONE : pathHealth.selectAction(record).kind();
+    return kind == Kind.RESTORE || kind == Kind.EVICT;
   }
 
   @Override
@@ -230,7 +191,7 @@ public final class Restorer
     brokenRecords.requestBatch();
     if (!brokenRecords.hasSlots()) {
       retriedRecords.requestBatch();
-      detouredRecords.requestBatch();
+      reoptimizedRecords.requestBatch();
     }
   }
 
@@ -268,12 +229,6 @@ public final class Restorer
       this.isRetry = isRetry;
       planner = new RestorationPlanner(scheduler, pathPlanner);
       workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
-    }
-
-    /** Records with the same failed link, or else the same source, tend to fail alike. */
-    void addRecord(ReservationRecord record) {
-      int link = pathHealth.findFailedLink(record);
-      slots.addSlot(link < 0 ? ~record.demand().source() : link, record.slot());
     }
 
     void requestBatch() {
@@ -316,14 +271,14 @@ public final class Restorer
       plans = plans.stream().map(Restorer.this::removeOversizedCandidates).toList();
       long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
       workClass =
-          equals(detouredRecords) || (isRetry && 2 * failureCount >= plans.size())
+          equals(reoptimizedRecords) || (isRetry && 2 * failureCount >= plans.size())
               ? WorkClass.BACKGROUND
               : WorkClass.RESTORATION;
       records
           .subList(plans.size(), records.size())
           .reversed()
           .forEach(record -> unplannedSlots.push(record.slot()));
-      plans.forEach(plan -> plan.blockingLinks().forEach(blockers::addBlockingLink));
+      plans.forEach(plan -> plan.blockingLinks().forEach(reoptimizer::addBlockingLink));
       onPlanned.accept(bookings.getInventory().getRevision(), plans);
       finishBatch();
     }
@@ -359,11 +314,26 @@ public final class Restorer
     }
   }
 
-  /** Returns whether the record of a plan without candidates is to be marked down now. */
-  private boolean shouldMarkDown(Plan plan) {
-    boolean isWaiting =
-        plan.mayHavePath() && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
-    return !isWaiting && pathHealth.isFreshlyBroken(plan.record());
+  /** Returns the reason to propose for a plan without candidates, or null to propose nothing. */
+  private @Nullable DownReason selectDownReason(Plan plan, RestorationAction action) {
+    ReservationRecord record = plan.record();
+    DownReason reason = plan.downReason();
+    long nowNanos = scheduler.getNanos();
+    return switch (action.kind()) {
+      case RESTORE -> {
+        boolean isWaiting = plan.mayHavePath() && waits.recordFailedSearch(record, nowNanos);
+        if (isWaiting || !pathHealth.isFreshlyBroken(record)) {
+          yield null;
+        }
+        yield reason == DownReason.NONE ? DownReason.NO_PATH : reason;
+      }
+      case EVICT ->
+          waits.recordFailedSearch(record, nowNanos, flowCacheLag.get().toNanos())
+              ? null
+              : DownReason.NO_CAPACITY;
+      case RETRY -> reason == DownReason.NONE || reason == record.downReason() ? null : reason;
+      case MOVE, NONE -> null;
+    };
   }
 
   /**
@@ -382,84 +352,74 @@ public final class Restorer
     Plan fitting =
         plan.filterCandidates(route -> stateLimit.canAddPath(record, route.getLinksCount()));
     return fitting.candidates().isEmpty() && !plan.candidates().isEmpty()
-        ? new Plan(record, List.of(), pathHealth.isBroken(record))
+        ? new Plan(record, List.of(), pathHealth.selectAction(record).kind() == Kind.RESTORE)
         : fitting;
   }
 
-  private void proposeShortcuts(long inventoryRevision, List<Plan> plans) {
-    proposeBatch(
+  private void proposeImprovements(long inventoryRevision, List<Plan> plans) {
+    List<Restore.Change> changes = new ArrayList<>();
+    for (Plan plan : plans) {
+      Plan improved =
+          plan.filterCandidates(route -> reoptimizer.isImprovement(plan.record(), route));
+      if (!improved.candidates().isEmpty()) {
+        changes.add(
+            startChange(plan.record(), DecisionCause.REOPTIMIZATION)
+                .addAllCandidates(improved.candidates())
+                .build());
+      }
+    }
+    proposeChanges(inventoryRevision, changes);
+  }
+
+  private void proposeRestorations(long inventoryRevision, List<Plan> plans) {
+    proposeChanges(
         inventoryRevision,
-        plans.stream()
-            .map(plan -> plan.filterCandidates(route -> isUsefulShortcut(plan.record(), route)))
-            .filter(plan -> !plan.candidates().isEmpty())
-            .toList());
+        plans.stream().map(this::createChange).filter(Objects::nonNull).toList());
   }
 
-  private boolean isUsefulShortcut(ReservationRecord record, Route route) {
-    return (stateLimit.isNearlyFull() && pathHealth.isShortcut(record, route))
-        || pathHealth.freesBlockingLink(record, route, blockers::isBlockingLink);
-  }
-
-  /** Returns whether only marking the record down can make room for its new path. */
-  private boolean needsTeardown(Plan plan) {
+  /** Returns null if the record is to stay as it is for now. */
+  private Restore.@Nullable Change createChange(Plan plan) {
     ReservationRecord record = plan.record();
-    return (pathHealth.isDeadlocked(record) || isBlockedByOwnRules(record))
-        && (plan.candidates().isEmpty()
-            || pathHealth.awaitsDestination(record)
-            || !pathHealth.crossesAvoidedSwitch(record, record.paths().getLast()));
+    RestorationAction action = pathHealth.selectAction(record);
+    if (action.kind() == Kind.NONE || waitsForFlappingLink(plan)) {
+      return null;
+    }
+    Restore.Change.Builder change = startChange(record, action.cause());
+    if (action.link() != RestorationAction.NO_LINK) {
+      change.setCauseLink(action.link());
+    }
+    boolean isEviction = action.kind() == Kind.EVICT;
+    if (!plan.candidates().isEmpty() && !(isEviction && pathHealth.hasOverbookedEndpoint(record))) {
+      return change.addAllCandidates(plan.candidates()).build();
+    }
+    counters.increment(Counter.RESTORE_NO_PATH);
+    DownReason reason = selectDownReason(plan, action);
+    return reason == null
+        ? null
+        : change.setDownReason(reason.ordinal()).setIsEviction(isEviction).build();
   }
 
-  /**
-   * Returns whether the record's ingress can forward neither to its current path nor to an earlier
-   * one. Only the owner of the ingress knows that, since a confirmation awaits the flow cache.
-   */
-  private boolean isIngressBlocked(ReservationRecord record) {
-    BlockedIngress blocked = blockedIngressesBySlot.get(record.slot());
-    return blocked != null
-        && record.hasSamePathSince(blocked.record().revision())
-        && !pathHealth.hasWorkingPath(record, blocked);
+  private static Restore.Change.Builder startChange(ReservationRecord record, DecisionCause cause) {
+    return Restore.Change.newBuilder()
+        .setSlot(record.slot())
+        .setExpectedRevision(record.revision())
+        .setCause(cause.ordinal());
   }
 
-  /** Covers the deadlocks that only the ingress can see, since the earlier path looks intact. */
-  private boolean isBlockedByOwnRules(ReservationRecord record) {
-    BlockedIngress blocked = blockedIngressesBySlot.get(record.slot());
-    return blocked != null
-        && isIngressBlocked(record)
-        && pathHealth.mayBlockOwnPath(record, blocked);
-  }
-
-  private void proposeBatch(long inventoryRevision, List<Plan> plans) {
+  private void proposeChanges(long inventoryRevision, List<Restore.Change> changes) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     ProposedBatch batch = new ProposedBatch();
-    for (Plan plan : plans) {
-      ReservationRecord record = plan.record();
-      // Both queues may have searched for the record.
-      if (proposalsBySlot.containsKey(record.slot()) || waitsForFlappingLink(plan)) {
+    for (Restore.Change change : changes) {
+      int slot = change.getSlot();
+      // Several queues may have searched for the record.
+      if (proposalsBySlot.containsKey(slot)) {
         continue;
       }
-      boolean needsTeardown = needsTeardown(plan);
-      if (needsTeardown) {
-        if (!isIngressBlocked(record)) {
-          continue;
-        }
-      } else if (pathHealth.awaitsDestination(record)) {
-        continue;
-      } else if (plan.candidates().isEmpty()) {
-        counters.increment(Counter.RESTORE_NO_PATH);
-        if (!shouldMarkDown(plan)) {
-          continue;
-        }
-      }
-      restore.addChanges(
-          Restore.Change.newBuilder()
-              .setSlot(record.slot())
-              .setExpectedRevision(record.revision())
-              .setRequiresUnconfirmedPath(needsTeardown)
-              .addAllCandidates(needsTeardown ? List.of() : plan.candidates()));
-      endInstallation(record.slot(), /* isCompleted= */ false);
-      expiredSlots.clear(record.slot());
-      batch.undecidedRevisionsBySlot.put(record.slot(), record.revision());
-      proposalsBySlot.put(record.slot(), batch);
+      restore.addChanges(change);
+      endInstallation(slot, /* isCompleted= */ false);
+      expiredSlots.clear(slot);
+      batch.undecidedRevisionsBySlot.put(slot, change.getExpectedRevision());
+      proposalsBySlot.put(slot, batch);
       window.recordStart();
     }
     if (restore.getChangesCount() > 0) {

@@ -27,6 +27,15 @@ public final class BlockPrefetcher {
   private final IntArrayList revisedSlots = new IntArrayList();
   private final IntArrayList confirmedSlots = new IntArrayList();
   private final IntArrayList links = new IntArrayList();
+
+  /** The slot of each of {@link #links}, or 0 if it is not known yet. */
+  private final IntArrayList linkSlots = new IntArrayList();
+
+  // The records that are created or removed, as parallel lists.
+  private final IntArrayList sources = new IntArrayList();
+  private final IntArrayList destinations = new IntArrayList();
+  private final IntArrayList endpointSlots = new IntArrayList();
+
   private final LongArrayList idHashes = new LongArrayList();
   private final LongArrayList historyKeys = new LongArrayList();
   private final LongArrayList idKeys = new LongArrayList();
@@ -57,6 +66,7 @@ public final class BlockPrefetcher {
 
   public void addLink(int link) {
     links.add(link);
+    linkSlots.add(0);
   }
 
   public void addConfirmation(int slot) {
@@ -95,8 +105,18 @@ public final class BlockPrefetcher {
           && (record.getPhase() != Phase.ACTIVE || record.getConfirmedRevision() != 0)) {
         collectLinks(record);
       }
+      if (record != null && record.getPhase() == Phase.RELEASED) {
+        collectEndpoints(record);
+      }
     }
     sum += store.prefetchIds(idHashes) + store.getBookings().prefetchLinks(links);
+    sum +=
+        store.index.prefetchLinks(links, linkSlots)
+            + store.index.prefetchEndpoints(sources, destinations, endpointSlots);
+    linkSlots.clear();
+    sources.clear();
+    destinations.clear();
+    endpointSlots.clear();
     revisedSlots.clear();
     confirmedSlots.clear();
     links.clear();
@@ -122,6 +142,7 @@ public final class BlockPrefetcher {
       case CREATE -> {
         reader.startRecord(createdRecord);
         idHashes.add(createdRecord.hashId());
+        collectEndpoints(createdRecord);
         collectNewLinks();
       }
       case MOVE -> {
@@ -138,9 +159,16 @@ public final class BlockPrefetcher {
     }
   }
 
+  private void collectEndpoints(EncodedRecord record) {
+    sources.add(record.getSource());
+    destinations.add(record.getDestination());
+    endpointSlots.add(record.getSlot());
+  }
+
   private void collectNewLinks() {
     for (int hop = 0; hop < reader.getHopCount(); hop++) {
       links.add(reader.getLink(hop));
+      linkSlots.add(reader.getSlot());
     }
   }
 
@@ -150,6 +178,7 @@ public final class BlockPrefetcher {
         path = record.getNextPath(path)) {
       for (int hop = 0; hop < record.getHopCount(path); hop++) {
         links.add(record.getLink(path, hop));
+        linkSlots.add(record.getSlot());
       }
     }
   }

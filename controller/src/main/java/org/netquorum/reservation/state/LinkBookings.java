@@ -165,6 +165,16 @@ public final class LinkBookings {
     return getPathCount(link) < RecordStore.LINK_LABEL_COUNT;
   }
 
+  /** Returns whether {@link #isOverbooked} holds for a switch of the path, its ends included. */
+  public boolean crossesOverbookedSwitch(int[] links) {
+    for (int link : links) {
+      if (isOverbooked(inventory.getTarget(link))) {
+        return true;
+      }
+    }
+    return isOverbooked(inventory.getSource(links[0]));
+  }
+
   /** Returns whether {@code record} has a current path that can carry {@code bandwidthMbps}. */
   public boolean fitsCurrentPath(ReservationRecord record, long bandwidthMbps) {
     PathVersion current = record.getCurrentPath();

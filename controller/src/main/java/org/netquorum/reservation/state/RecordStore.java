@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,7 +46,7 @@ final class RecordStore {
   final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
   final MatchIndex matches;
-  final RetiringLinkIndex retiringLinks;
+
   final ReservationIndex index;
 
   private final RecordPages records;
@@ -74,7 +75,7 @@ final class RecordStore {
     matches = new MatchIndex();
     records = new RecordPages();
     index = new ReservationIndex();
-    retiringLinks = new RetiringLinkIndex(records);
+
     slotsById = new HashIndex();
     slotsBySelector = new HashIndex();
     releasedSlotByRevision = new Long2IntOpenHashMap(1024);
@@ -90,8 +91,7 @@ final class RecordStore {
     matches = original.matches.copy();
     records = original.records.copy();
     index = original.index.copy();
-    retiringLinks = new RetiringLinkIndex(records);
-    retiringLinks.copyFrom(original.retiringLinks);
+
     slotsById = original.slotsById.copy();
     slotsBySelector = original.slotsBySelector.copy();
     releasedSlotByRevision = original.releasedSlotByRevision.clone();
@@ -271,6 +271,23 @@ final class RecordStore {
     return awaitedSlots.nextSetBit(firstSlot);
   }
 
+  /** See {@link ReplicaState#forEachRetiringRecord}. */
+  void forEachRetiringRecord(IntSet links, Consumer<EncodedRecord> action) {
+    IntSet visitedSlots = new IntOpenHashSet();
+    EncodedRecord view = new EncodedRecord();
+    for (int link : links.toIntArray()) {
+      index.forEachOnLink(
+          link,
+          slot -> {
+            if (awaitedSlots.get(slot)
+                && visitedSlots.add(slot)
+                && Objects.requireNonNull(viewRecord(slot, view)).hasRetiringBandwidth()) {
+              action.accept(view);
+            }
+          });
+    }
+  }
+
   Stream<ReservationRecord> copyRecords() {
     return records.copyRecords(getSlotLimit());
   }
@@ -330,7 +347,7 @@ final class RecordStore {
     index.replaceRecord(slot, before, after);
     usedSlots.set(slot, after != null);
     awaitedSlots.set(slot, after != null && after.getAwaitedRevision() != 0);
-    retiringLinks.updateSlot(slot, after);
+
     if (after == null) {
       firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
     }

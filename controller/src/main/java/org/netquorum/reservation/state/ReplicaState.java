@@ -269,7 +269,7 @@ public final class ReplicaState {
    * bandwidth, and crosses one of {@code links}. The view is valid only during that call.
    */
   public void forEachRetiringRecord(IntSet links, Consumer<EncodedRecord> action) {
-    store.retiringLinks.forEachRecord(links, action);
+    store.forEachRetiringRecord(links, action);
   }
 
   public BlockPrefetcher getPrefetcher() {

@@ -6,14 +6,17 @@ import java.nio.ByteBuffer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.server.api.CallFences;
@@ -24,6 +27,8 @@ import org.netquorum.server.api.CallFences;
 final class RequestParser {
   /** An OpenFlow meter's rate is a 32-bit number of kbit/s. */
   private static final long MAX_BANDWIDTH_MBPS = 4_000_000;
+
+  private static final int MAX_DESCRIPTION_BYTES = 1024;
 
   private static final Pattern PREFIX =
       Pattern.compile(
@@ -48,7 +53,9 @@ final class RequestParser {
             request.getDestination(),
             maxDelayMicros,
             request.hasMatch() ? parseMatch(request.getMatch()) : null,
-            DemandOptions.DEFAULT.withAllowOverlap(request.getAllowOverlap()));
+            DemandOptions.DEFAULT
+                .withAllowOverlap(request.getAllowOverlap())
+                .withDescription(parseDescription(request)));
     return createWrite(
         Request.Kind.RESERVE,
         request.getId(),
@@ -87,6 +94,27 @@ final class RequestParser {
         request.getWaitFor());
   }
 
+  static ReservationFilter parseFilter(ListReservationsRequest request) {
+    if (request.getPort() != 0 && request.getSwitch().isEmpty()) {
+      throw Arguments.createError(
+          "port " + Integer.toUnsignedString(request.getPort()) + " requires switch");
+    }
+    ReservationIndex.State state =
+        switch (request.getState()) {
+          case RESERVATION_STATE_UNSPECIFIED -> null;
+          case COMMITTED -> ReservationIndex.State.COMMITTED;
+          case INSTALLED -> ReservationIndex.State.INSTALLED;
+          case DOWN -> ReservationIndex.State.DOWN;
+          case UNRECOGNIZED ->
+              throw Arguments.createError(
+                  "state " + request.getStateValue() + " must be COMMITTED, INSTALLED or DOWN");
+        };
+    return new ReservationFilter(
+        state,
+        request.getSwitch().isEmpty() ? "" : Arguments.checkName("switch", request.getSwitch()),
+        request.getPort());
+  }
+
   static int parsePageSize(int pageSize, int defaultSize, int maximum) {
     return pageSize == 0
         ? defaultSize
@@ -100,6 +128,15 @@ final class RequestParser {
           "page_token \"" + token + "\" is not the next_page_token of a reply");
     }
     return token.isEmpty() ? 0 : Integer.parseInt(token);
+  }
+
+  private static String parseDescription(ReserveRequest request) {
+    int byteCount = request.getDescriptionBytes().size();
+    if (byteCount > MAX_DESCRIPTION_BYTES) {
+      throw Arguments.createError(
+          "description has " + byteCount + " bytes; the limit is " + MAX_DESCRIPTION_BYTES);
+    }
+    return request.getDescription();
   }
 
   private static long checkBandwidth(long bandwidthMbps) {

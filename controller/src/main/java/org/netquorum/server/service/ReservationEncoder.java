@@ -1,5 +1,9 @@
 package org.netquorum.server.service;
 
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.Hop;
@@ -8,6 +12,7 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -18,6 +23,10 @@ import org.netquorum.reservation.state.LinkBookings;
 
 /** Converts a reservation to its API form, with its current faults. Callable from any thread. */
 public final class ReservationEncoder {
+  /** Always three fractional digits, so that the texts sort like the times. */
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
   private final Supplier<LinkBookings> bookings;
   private final LinkStateTable linkStates;
   private final SwitchStateTable switchStates;
@@ -48,6 +57,12 @@ public final class ReservationEncoder {
             .setMaxDelayUs(demand.maxDelayMicros())
             .setRevision(record.revision())
             .setAllowOverlap(demand.options().allowOverlap())
+            .setDescription(demand.options().description())
+            .setDownReason(encodeDownReason(record.downReason()))
+            .setChangedAt(
+                record.changedAtMillis() == 0
+                    ? ""
+                    : TIME_FORMAT.format(Instant.ofEpochMilli(record.changedAtMillis())))
             .addAllFaults(
                 new FaultFinder(
                         view, bookings.get(), linkStates, switchStates, isReady.getAsBoolean())
@@ -79,6 +94,14 @@ public final class ReservationEncoder {
         .setDelayUs(view.delayMicros())
         .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
         .build();
+  }
+
+  private static Reservation.DownReason encodeDownReason(DownReason reason) {
+    return switch (reason) {
+      case NONE -> Reservation.DownReason.DOWN_REASON_UNSPECIFIED;
+      case NO_PATH -> Reservation.DownReason.NO_PATH;
+      case NO_CAPACITY -> Reservation.DownReason.NO_CAPACITY;
+    };
   }
 
   /** A request must name a selector, so a match of all traffic has an explicit prefix. */

@@ -20,6 +20,7 @@ import org.netquorum.api.WatchReservationsRequest;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.request.WriteStart;
@@ -107,6 +108,7 @@ public final class ReservationGrpcService
     Replies.reply(
         observer,
         () -> {
+          ReservationFilter filter = RequestParser.parseFilter(request);
           int firstSlot = RequestParser.parsePageToken(request.getPageToken());
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
           return ApiCall.getCurrent()
@@ -116,7 +118,9 @@ public final class ReservationGrpcService
                       Replies.<ReservationReader.Page>submit(
                               stateThread,
                               reply ->
-                                  manager.getReader().listReservations(firstSlot, pageSize, reply))
+                                  manager
+                                      .getReader()
+                                      .listReservations(filter, firstSlot, pageSize, reply))
                           .thenApplyAsync(this::encodePage, backgroundPool));
         });
   }

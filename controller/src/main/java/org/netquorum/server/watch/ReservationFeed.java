@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
@@ -50,6 +49,9 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   /** The hops that fit in 1 KiB, with the longest switch ids. */
   private static final int HOPS_PER_WEIGHT = 8;
 
+  /** The characters of a description that fit in 1 KiB, even if JSON escapes them. */
+  private static final int CHARACTERS_PER_WEIGHT = 128;
+
   private final ReservationTable table;
   private final LongSupplier positionOffset;
   private final Function<ReservationView, Reservation> encoder;
@@ -75,6 +77,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
             if (after != null
                 && (before == null
                     || after.getRevision() != before.getRevision()
+                    || after.getDownReason() != before.getDownReason()
                     || (after.getPhase() == Phase.ACTIVE && after.isConfirmed()))) {
               addRecord(after.getModifiedIndex(), after, table.getInventory());
             }
@@ -108,20 +111,17 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
 
   /** Adds the reservations on links whose delay changed, since their delay_us changes with it. */
   private void addDelayChanges(Inventory before, Inventory after) {
-    BitSet changedLinks = new BitSet();
+    BitSet slots = new BitSet();
     int linkCount = Math.min(before.getDirectedLinkCount(), after.getDirectedLinkCount());
     for (int link = 0; link < linkCount; link++) {
       if (before.getDelayMicros(link) != after.getDelayMicros(link)) {
-        changedLinks.set(link);
+        table.getIndex().forEachOnLink(link, slots::set);
       }
     }
-    if (changedLinks.isEmpty()) {
-      return;
-    }
+
     // A released record is omitted, since its id may name a newer reservation.
     List<ReservationRecord> records =
-        IntStream.range(0, table.getSlotLimit())
-            .filter(slot -> table.usesAny(slot, _ -> false, changedLinks::get))
+        slots.stream()
             .mapToObj(slot -> Objects.requireNonNull(table.getRecord(slot)))
             .filter(record -> record.phase() == Phase.ACTIVE)
             .limit(MAX_DELAY_CHANGES + 1)
@@ -164,7 +164,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   int getWeight(Change change) {
     return 1
         + change.record().paths().stream().mapToInt(path -> path.links().length).sum()
-            / HOPS_PER_WEIGHT;
+            / HOPS_PER_WEIGHT
+        + change.record().demand().options().description().length() / CHARACTERS_PER_WEIGHT;
   }
 
   @Override

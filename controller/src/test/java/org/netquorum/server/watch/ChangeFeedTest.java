@@ -34,6 +34,8 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
@@ -251,14 +253,15 @@ class ChangeFeedTest {
             0,
             0,
             1);
+    ReservationIndex index = new ReservationIndex();
+    index.replaceRecord(0, null, new RecordBuffer().encode(record));
     return Reflection.newProxy(
         ReservationTable.class,
         (_, method, arguments) ->
             switch (method.getName()) {
               case "getInventory" -> inventory;
               case "mayHaveOpenNotices" -> false;
-              case "getSlotLimit" -> 1;
-              case "usesAny" -> true;
+              case "getIndex" -> index;
               case "getRecord" -> record;
               case "addListener" -> {
                 listeners.add((ReservationTable.Listener) arguments[0]);
