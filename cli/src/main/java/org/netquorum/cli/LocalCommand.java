@@ -29,7 +29,8 @@ import picocli.CommandLine.Spec;
       LocalCommand.Down.class,
       LocalCommand.InjectFault.class,
       LocalCommand.ChangeNetwork.class,
-      LocalCommand.ChangeSwitch.class
+      LocalCommand.ChangeSwitch.class,
+      CableCommand.class
     })
 final class LocalCommand {
   private LocalCommand() {}
@@ -194,8 +195,26 @@ final class LocalCommand {
       @Option(
           names = "--table-limit",
           paramLabel = "N",
-          description = "Refuse new rules while the table has at least N.")
+          description = "Refuse new rules while the switch has at least N.")
       @Nullable Integer tableLimit;
+
+      @Option(
+          names = "--meter-limit",
+          paramLabel = "N",
+          description = "Refuse new meters while the switch has at least N.")
+      @Nullable Integer meterLimit;
+
+      @Option(
+          names = "--extra-flows",
+          paramLabel = "N",
+          description = "Add N flows to the flow cache, which slows its revalidation.")
+      @Nullable Integer extraFlowCount;
+
+      @Option(
+          names = "--ovs-version",
+          paramLabel = "VERSION",
+          description = "Reconnect as this version of Open vSwitch, or as a plain switch for none.")
+      @Nullable String openVSwitchVersion;
 
       @Option(
           names = "--dpid",
@@ -220,6 +239,13 @@ final class LocalCommand {
         } else if (change.tableLimit != null) {
           Ranges.requireRange("--table-limit", change.tableLimit, 0, Integer.MAX_VALUE);
           emulators.setTableLimit(switchId, change.tableLimit);
+        } else if (change.meterLimit != null) {
+          emulators.setMeterLimit(switchId, change.meterLimit);
+        } else if (change.extraFlowCount != null) {
+          emulators.setExtraFlowCount(switchId, change.extraFlowCount);
+        } else if (change.openVSwitchVersion != null) {
+          emulators.setOpenVSwitchVersion(
+              switchId, change.openVSwitchVersion.equals("none") ? "" : change.openVSwitchVersion);
         } else if (change.datapathId != null) {
           emulators.setDatapathId(switchId, change.datapathId);
         }

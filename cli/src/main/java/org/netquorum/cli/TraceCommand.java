@@ -52,7 +52,11 @@ final class TraceCommand extends ClientCommand<Trace> {
 
   @Option(
       names = "--cached",
-      description = "Apply the first switch's rule of 270 ms ago, as its flow cache may.")
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description =
+          "Forward at the first switch by its flow cache, as for an active flow, or by its tables. Default: the cache.")
   private boolean cached;
 
   @Override
