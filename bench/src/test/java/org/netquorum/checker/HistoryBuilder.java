@@ -178,6 +178,19 @@ final class HistoryBuilder {
     return add(time, time + 1, Entry.newBuilder().setPacketTrace(trace));
   }
 
+  /** Adds a delivered packet whose rules were written at 5 ms. */
+  HistoryBuilder addCachedTrace(long time, long ingressCachedMillis) {
+    PacketTrace.Builder trace =
+        PacketTrace.newBuilder()
+            .setId("r")
+            .setOutcome(PacketTrace.Outcome.DELIVERED)
+            .setIngressCachedUs(ingressCachedMillis * 1000);
+    for (int hop = 0; hop < 3; hop++) {
+      trace.addSwitches(hop).addOutPorts(2).addQueueIds(1).addRuleWrittenUs(5000);
+    }
+    return add(time, time + 1, Entry.newBuilder().setPacketTrace(trace));
+  }
+
   HistoryBuilder addTables(int switchIndex, int ruleCount, int meterCount) {
     return add(
         900,

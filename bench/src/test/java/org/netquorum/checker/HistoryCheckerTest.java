@@ -56,6 +56,7 @@ class HistoryCheckerTest {
 
   private static HistoryBuilder createComplete() {
     return createAudited()
+        .addCachedTrace(500, 10)
         .addOwnerRead(1, 2, "c1", 1)
         .addCommand(3, "c1", true, 1)
         .addFault(20, "partition", "c1")
@@ -366,6 +367,12 @@ class HistoryCheckerTest {
     assertValid(
         createReserved().addCall(19, 25, createCall(RELEASE, "r", 0)).addTrace(20, NO_RULE, 1, 0));
     assertValid(createAudited().addLinkChange(15, false).addTrace(20, FAILED_ELEMENT, 1, 0));
+  }
+
+  @Test
+  void installedReplyBeforeTheFlowCacheHasTheRuleIsAViolation() {
+    assertValid(createAudited().addCachedTrace(500, 10));
+    assertViolated(createAudited().addCachedTrace(500, 11), "F1 no early confirmation");
   }
 
   @Test

@@ -54,6 +54,8 @@ class SeededBugTest {
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
           InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
+          InstalledDelivery ~ LINK_FAILURE ~ confirm before the flow cache is revalidated ~ southbound/confirmation/RevalidationTracker \
+            ~ cache.runWhenRevalidated( ~ ((FlowCache) Runnable::run).runWhenRevalidated(
           Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/Reconciler \
             ~ GRACE_PERIOD_NANOS = TimeUnit.SECONDS ~ GRACE_PERIOD_NANOS = TimeUnit.DAYS
           ExactAdmission ~ LINK_FAILURE ~ leave the last Mbit/s unused ~ reservation/state/LinkBookings \

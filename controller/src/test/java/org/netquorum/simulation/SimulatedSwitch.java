@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import org.netquorum.api.Node;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.runtime.ControllerThread;
@@ -67,6 +68,13 @@ public final class SimulatedSwitch implements SwitchTables.Device {
     this.deployment = deployment;
     this.index = index;
     tables = new SwitchTables(deployment.getEvents(), this);
+    Node node = deployment.getSettings().topology().getNodes(index);
+    if (node.hasMaxRules()) {
+      tables.model.setMaxRuleCount(node.getMaxRules());
+    }
+    if (node.hasMaxMeters()) {
+      tables.model.setMaxMeterCount(node.getMaxMeters());
+    }
     // With a lag, rounds take 6 to 30 ms, and every third switch is not Open vSwitch.
     if (!deployment.getSettings().flowCacheLag().equals(FlowCacheLag.NONE)) {
       tables.model.setExtraFlowCount(2000 * (1 + index % 5));

@@ -93,6 +93,24 @@ class EmulatorSocketTest {
   }
 
   @Test
+  void probesCrossProcessesOnTheRealCables() throws IOException {
+    List<Socket> switches = acceptAllSwitches();
+    for (int index = 0; index < switches.size(); index++) {
+      applyCommands(switches.get(index), createProbeRules(index));
+    }
+    Socket sender = switches.getFirst();
+    assertEquals(
+        "s1 on 2", describeProbe(sendRequest(sender, OFPacketIn.class, createProbe(2, 1526))));
+
+    client.swapCables("s0", 2, "s0", 1, /* losesCarrier= */ true);
+    for (int count = 0; count < 4; count++) {
+      readMessage(sender, OFPortStatus.class);
+    }
+    assertEquals(
+        "s2 on 2", describeProbe(sendRequest(sender, OFPacketIn.class, createProbe(2, 46))));
+  }
+
+  @Test
   void tracesCountersAndFailuresCrossProcesses() throws Exception {
     List<Socket> switches = acceptAllSwitches();
     applyCommands(

@@ -15,6 +15,8 @@ import org.netquorum.emulator.wire.SwitchChange;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
 import org.projectfloodlight.openflow.protocol.*;
+import org.projectfloodlight.openflow.protocol.action.OFAction;
+import org.projectfloodlight.openflow.protocol.instruction.OFInstructions;
 import org.projectfloodlight.openflow.protocol.match.*;
 import org.projectfloodlight.openflow.types.*;
 
@@ -100,6 +102,46 @@ class ForwardingTest {
     assertEquals(List.of(3000L, 3000L, 0L), computeRates());
     controllers.get(1).sendMessages(FACTORY.buildFlowDelete().build());
     assertEquals(List.of(3000L, 0L, 0L), computeRates());
+  }
+
+  @Test
+  void traceAndRatesFollowALabelStackThroughSeveralTables() {
+    OFAction push = FACTORY.actions().pushMpls(EthType.MPLS_UNICAST);
+    controllers
+        .get(0)
+        .assertAccepted(
+            buildRule(
+                    createLabelMatch(0, BINDING_LABEL),
+                    1,
+                    createSetLabel(5),
+                    push,
+                    createSetLabel(30),
+                    push,
+                    createSetLabel(20),
+                    createOutput(OFPort.of(2)))
+                .build());
+    OFInstructions instructions = FACTORY.instructions();
+    OFFlowAdd pop =
+        buildRule(createLabelMatch(1, 20), 0)
+            .setInstructions(
+                List.of(
+                    instructions.applyActions(
+                        List.of(FACTORY.actions().popMpls(EthType.MPLS_UNICAST))),
+                    instructions.gotoTable(TableId.of(4))))
+            .build();
+    controllers.get(1).assertAccepted(pop);
+    assertEquals(List.of(8000L, 0L, 0L), computeRates());
+
+    controllers
+        .get(1)
+        .assertAccepted(
+            createTransitRule(30, 31).createBuilder().setTableId(TableId.of(4)).build());
+    assertEquals(List.of(8000L, 8000L, 0L), computeRates());
+    assertEquals(
+        List.of(3, 2, 0),
+        tracePacket(createIngressPacket()).getHopsList().stream()
+            .map(TraceHop::getOutLabelCount)
+            .toList());
   }
 
   @Test

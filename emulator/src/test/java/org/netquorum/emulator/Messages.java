@@ -129,6 +129,43 @@ final class Messages {
         .build();
   }
 
+  /** The first rule stamps and returns a multicast probe; the second reports a returned one. */
+  static OFMessage[] createProbeRules(int switchIndex) {
+    Match.Builder match = FACTORY.buildMatch().setExact(MatchField.ETH_TYPE, EthType.of(0x88b5));
+    OFFlowAdd report =
+        buildRule(match.build(), 0, FACTORY.actions().output(OFPort.CONTROLLER, 32))
+            .setPriority(99)
+            .build();
+    MacAddress multicast = MacAddress.of(1L << 40);
+    OFAction stamp = FACTORY.actions().setField(FACTORY.oxms().ethDst(MacAddress.of(switchIndex)));
+    return new OFMessage[] {
+      buildRule(
+              match.setMasked(MatchField.ETH_DST, multicast, multicast).build(),
+              0,
+              stamp,
+              createOutput(OFPort.IN_PORT))
+          .build(),
+      report
+    };
+  }
+
+  static OFPacketOut createProbe(int port, int payloadLength) {
+    ByteBuf frame =
+        Unpooled.buffer().writeByte(1).writeZero(11).writeShort(0x88b5).writeZero(payloadLength);
+    return FACTORY
+        .buildPacketOut()
+        .setBufferId(OFBufferId.NO_BUFFER)
+        .setInPort(OFPort.CONTROLLER)
+        .setActions(List.of(createOutput(OFPort.of(port))))
+        .setData(ByteBufUtil.getBytes(frame))
+        .build();
+  }
+
+  /** Returns the switch that stamped a probe, and the port on which it returned. */
+  static String describeProbe(OFPacketIn reply) {
+    return "s" + reply.getData()[5] + " on " + reply.getMatch().get(MatchField.IN_PORT);
+  }
+
   static OFRoleRequest createRoleRequest(OFControllerRole role, long generation) {
     return FACTORY.buildRoleRequest().setRole(role).setGenerationId(U64.of(generation)).build();
   }
