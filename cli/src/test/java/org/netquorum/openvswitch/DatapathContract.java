@@ -674,7 +674,11 @@ abstract class DatapathContract {
 
   private void addForeignRule(String switchId, String rule) {
     network.runOfctl(switchId, "add-flow %s '%s'".formatted(switchId, rule));
-    repairs.add(() -> network.runOfctl(switchId, "del-flows %s cookie=0/-1".formatted(switchId)));
+    for (int table : List.of(0, 1, 100)) {
+      repairs.add(() ->
+          network.runOfctl(
+              switchId, "del-flows %s table=%d,cookie=0/-1".formatted(switchId, table)));
+    }
   }
 
   private List<ReservationFault.Reason> listFaults(String id) {

@@ -49,7 +49,7 @@ class ConfigFileTest {
             100,
             MeterBurst.DEFAULT,
             FlowCacheLag.DEFAULT,
-            new HandoffTable(20)),
+            new HandoffTable(100)),
         ConfigFile.read(writeConfig("")));
   }
 

@@ -65,7 +65,7 @@ class ReservationFaultTest {
   @Test
   void foreignRuleIsAFaultOfExactlyTheReservationsWhosePacketsItCanTake() {
     ReservationRecord first = reserveWithPorts("first", "a", 7, "b", 9);
-    ReservationRecord second = reserveWithPorts("second", "a", 8, "b", 9);
+    ReservationRecord second = reserveWithPorts("second", "b", 8, "a", 9);
     int source = record.demand().source();
     Supplier<List<String>> faults =
         () -> List.of(formatFaults(record), formatFaults(first), formatFaults(second));
@@ -73,12 +73,12 @@ class ReservationFaultTest {
         source, new FlowKey(0, 39_999, FlowMatch.ANY.withInPort(7)));
     assertEquals(List.of("", "FOREIGN_RULE a 0", ""), faults.get());
     cluster.linkStates.setOverridingRule(source, new FlowKey(0, 40_000, FlowMatch.ANY_MPLS));
-    assertEquals(List.of("FOREIGN_RULE a 0", "", ""), faults.get());
+    assertEquals(List.of("FOREIGN_RULE a 0", "", "FOREIGN_RULE a 0"), faults.get());
     cluster.linkStates.setOverridingRule(source, new FlowKey(0, 35_000, FlowMatch.ANY));
     assertEquals(List.of("", "", ""), faults.get());
     cluster.linkStates.setOverridingRule(
         cluster.getState().getInventory().findSwitch("x"),
-        new FlowKey(0, 50_000, FlowMatch.ofLabel(0, second.getCurrentPath().labels()[0])));
+        new FlowKey(0, 50_000, FlowMatch.ofLabel(2, second.getCurrentPath().labels()[0])));
     assertEquals(List.of("", "", "FOREIGN_RULE x 0"), faults.get());
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,23 +34,36 @@ class MeterOwnershipTest {
             match, rule.createdRevision(), meterId, rule.outLabel(), rule.outPort()));
   }
 
+  private List<Long> listBursts(Integer... meterIds) {
+    return Stream.of(meterIds).map(id -> source.meterBursts.getOrDefault(id, 0L)).toList();
+  }
+
+  /** The owner lists foreign rules at most 5 s after their number has changed. */
+  private void awaitAudit() {
+    fixture.events.runFor(5500);
+    awaitConvergence();
+  }
+
   @Test
-  void releasedMeterStaysAsLongAsAnUnlistedForeignRuleUsesIt() {
-    fixture.deactivate(slot, Phase.RELEASED);
-    fixture.events.runFor(900);
+  void releasedMeterStaysAndIsReportedAsLongAsAForeignRuleUsesIt() {
     source.foreignMeterIds.add(101);
+    awaitAudit();
+    assertTrue(fixture.getController(1).conditions.get("s0 FOREIGN_RULE").contains("meter 101"));
+    fixture.deactivate(slot, Phase.RELEASED);
     awaitConvergence();
     fixture.reserve(null, 5, 0, 1);
     awaitConvergence();
     assertEquals(Map.of(101, 100_000L, 102, 5000L), source.meterRates);
     source.foreignMeterIds.clear();
-    awaitConvergence();
+    awaitAudit();
     assertEquals(Map.of(102, 5000L), source.meterRates);
+    assertEquals(Map.of(), fixture.getController(1).conditions);
   }
 
   @Test
   void resizeLeavesASharedMeterToTheForeignRule() {
     source.foreignMeterIds.add(101);
+    awaitAudit();
     fixture.resize(slot, 20);
     fixture.events.runFor(50);
     assertTrue(fixture.records.get(slot).isConfirmed());
@@ -115,13 +129,19 @@ class MeterOwnershipTest {
     awaitConvergence();
   }
 
-  @Test
-  void foreignMeterThatTakesTheIdOfAReleasedOneIsKept() {
-    fixture.deactivate(slot, Phase.RELEASED);
-    fixture.events.runFor(900);
-    source.meterRates.put(101, 250L);
-    fixture.events.runFor(3000);
-    assertEquals(Map.of(101, 250L), source.meterRates);
+  /** A meter without a burst is that of release 0.1.0 (MINOR-18). */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2000, 0", "2500, 600", "100000, 9000"})
+  void takeoverDeletesExactlyTheUnusedMetersOfTheRange(long rateKbps, long burstKilobits) {
+    for (int meterId : List.of(100, 500, 501)) {
+      source.meterRates.put(meterId, rateKbps);
+      source.meterBursts.put(meterId, burstKilobits);
+    }
+    source.foreignMeterIds.add(501);
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(125_000);
+    assertEquals(Map.of(100, rateKbps, 101, 100_000L, 501, rateKbps), source.meterRates);
+    assertEquals(List.of(burstKilobits, 600L, burstKilobits), listBursts(100, 101, 501));
   }
 
   @ParameterizedTest
@@ -133,36 +153,27 @@ class MeterOwnershipTest {
     "100000, 9000, true",
     "100000, 9000, false"
   })
-  void highMeterThatAnotherWriterPutsIntoOurRuleIsKept(
+  void foreignMeterThatAnotherWriterPutsIntoOurRuleIsKept(
       long rateKbps, long burstKilobits, boolean changesOwner) {
-    source.meterRates.put(500, rateKbps);
-    source.meterBursts.put(500, burstKilobits);
-    attachMeterToAllRules(500);
-    if (changesOwner) {
-      fixture.assignOwner(0, 2);
+    for (int meterId : List.of(50, 500)) {
+      source.meterRates.put(meterId, rateKbps);
+      source.meterBursts.put(meterId, burstKilobits);
     }
-    fixture.events.runFor(125_000);
-    assertEquals(Map.of(102, 100_000L, 500, rateKbps), source.meterRates);
-    assertEquals(102, source.listRules().getFirst().meterId());
+    source.foreignMeterIds.add(500);
+    for (int meterId : List.of(50, 500)) {
+      attachMeterToAllRules(meterId);
+      if (changesOwner) {
+        fixture.assignOwner(0, meterId == 50 ? 2 : 3);
+      }
+      fixture.events.runFor(125_000);
+      assertEquals(
+          Map.of(50, rateKbps, source.listRules().getFirst().meterId(), 100_000L, 500, rateKbps),
+          source.meterRates);
+    }
     fixture.deactivate(slot, Phase.RELEASED);
     fixture.events.runFor(2000);
-    assertEquals(Map.of(500, rateKbps), source.meterRates);
-    assertEquals(Map.of(500, burstKilobits), source.meterBursts);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"9000, false", "9000, true", "0, true"})
-  void foreignMeterWithAnotherBurstIsKeptAfterOursWasDeleted(
-      long burstKilobits, boolean changesOwner) {
-    source.meterRates.put(500, source.meterRates.remove(101));
-    source.meterBursts.put(500, burstKilobits);
-    attachMeterToAllRules(500);
-    if (changesOwner) {
-      fixture.assignOwner(0, 2);
-    }
-    fixture.events.runFor(15_000);
-    assertEquals(Map.of(101, 600L, 500, burstKilobits), source.meterBursts);
-    assertEquals(101, source.listRules().getFirst().meterId());
+    assertEquals(Map.of(50, rateKbps, 500, rateKbps), source.meterRates);
+    assertEquals(List.of(burstKilobits, burstKilobits), listBursts(50, 500));
   }
 
   @Test
@@ -204,26 +215,18 @@ class MeterOwnershipTest {
     assertEquals(Map.of(101, 600L), source.meterBursts);
   }
 
-  /** Asserts the symptom of the known issue MINOR-35. */
+  /** Regression test of MINOR-35. */
   @Test
-  void meterThatWasSharedAtATakeoverStaysWithoutAFurtherReconciliation() {
+  void meterThatWasSharedAtATakeoverIsDeletedAfterItsLastRuleWithoutAnotherTakeover() {
     source.foreignMeterIds.add(101);
     fixture.assignOwner(0, 2);
     awaitConvergence();
     source.foreignMeterIds.clear();
-    fixture.events.runFor(125_000);
-    assertEquals(Map.of(101, 100_000L, 102, 100_000L), source.meterRates, "MINOR-35 is fixed");
+    awaitAudit();
+    assertEquals(Map.of(102, 100_000L), source.meterRates);
   }
 
-  /** Asserts the symptom of the known issue MINOR-30. */
-  @Test
-  void meterWithUnrecordedBurstSettingsStaysUnused() {
-    source.meterBursts.put(101, 9000L);
-    fixture.assignOwner(0, 2);
-    fixture.events.runFor(3000);
-    assertEquals(Map.of(101, 9000L, 102, 600L), source.meterBursts, "MINOR-30 is fixed");
-  }
-
+  /** Regression test of MINOR-30. */
   @Test
   void meterWithTheBurstOfAnEarlierConfigurationIsConvertedInPlace() {
     source.meterBursts.put(101, 9000L);

@@ -199,20 +199,26 @@ class SwitchConditionTest {
   }
 
   @Test
-  void foreignRuleIsReportedWhileItShadowsAReservation() {
-    TrafficMatch match = new TrafficMatch(9, 0, 0, 0, 0, 0, 10);
-    faulty.foreignRules.add(TestRules.createForeignRule(0, 32_768, 0, FlowMatch.ANY));
-    int slot = fixture.reserve(match, 100, 2, 1);
+  void foreignRuleIsReportedWhileItIsInTableZero() {
+    faulty.foreignRules.add(TestRules.createForeignRule(100, 65_535, 0, FlowMatch.ANY));
+    fixture.reserve(new TrafficMatch(9, 0, 0, 0, 0, 0, 10), 100, 2, 1);
     assertConditionsAfter(30_000);
     assertEquals(2, faulty.listingCount, "an unchanged count must cause no further listing");
+    faulty.foreignRules.add(TestRules.createForeignRule(0, 32_768, 0, FlowMatch.ANY));
+    assertConditionsAfter(5500, "s2 FOREIGN_RULE");
+    assertTrue(
+        owner
+            .conditions
+            .get("s2 FOREIGN_RULE")
+            .endsWith("such as table 0, priority 32768, cookie 0x0"));
     faulty.foreignRules.add(TestRules.createForeignRule(0, 50_000, 0xab, FlowMatch.ANY));
     assertConditionsAfter(5500, "s2 FOREIGN_RULE");
-    assertTrue(owner.conditions.get("s2 FOREIGN_RULE").endsWith("priority 50000, cookie 0xab"));
-    fixture.deactivate(slot, Phase.RELEASED);
-    assertConditionsAfter(5500);
-    fixture.reserve(null, 100, 0, 2, 1);
-    assertConditionsAfter(5500, "s2 FOREIGN_RULE");
-    faulty.foreignRules.removeLast();
+    assertTrue(
+        owner
+            .conditions
+            .get("s2 FOREIGN_RULE")
+            .endsWith("reserved packets: table 0, priority 50000, cookie 0xab"));
+    faulty.foreignRules.removeIf(rule -> rule.table() == 0);
     assertConditionsAfter(5500);
   }
 

@@ -1,150 +1,218 @@
 package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.southbound.openflow.TestRules.PIPELINE;
+import static org.netquorum.southbound.openflow.TestRules.createForeignRule;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
-import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.Pipeline;
-import org.netquorum.southbound.openflow.TestRules;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Packet;
 
-/** The drop rule that keeps unknown labels from the rules of other writers, in virtual time. */
+/** The static rules that keep unknown labels from the rules of other writers, in virtual time. */
 class UnknownLabelTest {
-  private static final int MPLS = 0x8847;
-  private static final FlowRule DEFAULT_RULE = TestRules.createForeignRule(0, 0, 0, FlowMatch.ANY);
+  private static final int ACCESS_PORT = 9;
+  private static final int DROP_PRIORITY = Pipeline.MPLS_DROP_PRIORITY;
+  private static final FlowRule DEFAULT_RULE = createForeignRule(0, 0, 0, FlowMatch.ANY);
+  private static final FlowRule HANDOFF_DEFAULT_RULE = createForeignRule(100, 0, 0, FlowMatch.ANY);
 
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeSwitch target = fixture.getSwitch(0);
 
-  private void addForeignRule(int priority, int ethernetType, boolean isDropRule) {
-    FlowRule rule =
-        TestRules.createForeignRule(0, priority, 0, FlowMatch.ANY.withEthType(ethernetType));
-    target.foreignRules.add(isDropRule ? rule.withInstructions(List.of()) : rule);
+  private static FlowRule createEntryRule(int port) {
+    return createForeignRule(0, 39_950, 0, FlowMatch.ANY_MPLS.withInPort(port))
+        .withInstructions(List.of(new Instruction.GotoTable(100)));
+  }
+
+  private boolean reachesForeignRule(int inPort, int label) {
+    Packet packet = new Packet().setField(Field.IN_PORT, inPort);
+    if (label != 0) {
+      packet.pushLabel(label);
+    }
+    return target.tables.model.tracePacket(packet, Lookup.TABLES).rules().stream()
+        .map(target.tables::decodeRule)
+        .anyMatch(rule -> !rule.isOwn());
   }
 
   private void assertPrioritiesAfterAudit(Integer... expected) {
-    fixture.events.runFor(5500);
-    assertEquals(Set.of(expected), target.mplsDropPriorities);
+    fixture.events.runFor(7000);
+    assertEquals(List.of(expected), target.mplsDropPriorities);
   }
 
-  private void assertConditions(SwitchCondition... expected) {
-    assertEquals(
-        Stream.of(expected).map(condition -> "s0 " + condition).toList(),
-        List.copyOf(fixture.getController(1).conditions.keySet()));
+  private Map<String, String> getConditions() {
+    return fixture.getController(1).conditions;
   }
 
+  private void restartWithRules(FlowRule... rules) {
+    target.restart();
+    target.foreignRules.addAll(List.of(rules));
+    fixture.connectAll();
+  }
+
+  /** Regression test of SECURITY-23: the protection does not wait for a listing. */
   @Test
-  void dropRuleExistsOnlyWhileAForeignRuleCanForwardLabels() {
-    addForeignRule(100, 0x0800, /* isDropRule= */ false);
-    target.foreignRules.add(DEFAULT_RULE.withInstructions(List.of()));
-    assertPrioritiesAfterAudit();
-    target.foreignRules.add(DEFAULT_RULE);
-    assertPrioritiesAfterAudit(39_999);
-    assertConditions();
-    target.foreignRules.remove(DEFAULT_RULE);
-    assertPrioritiesAfterAudit();
+  void newForeignRuleNeverGetsAnUnknownLabel() {
+    int slot = fixture.reserve(null, 1, 0, 1);
+    int label = fixture.records.get(slot).bindingLabel();
+    fixture.events.runFor(100);
+    fixture.deactivate(slot, Phase.RELEASED);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    for (FlowRule rule :
+        List.of(
+            createForeignRule(100, 65_535, 0, FlowMatch.ANY),
+            createForeignRule(100, 65_535, 0, FlowMatch.ANY_MPLS),
+            DEFAULT_RULE,
+            createForeignRule(0, 1, 0, FlowMatch.ANY_MPLS),
+            createForeignRule(0, 32_768, 0, FlowMatch.ANY_MPLS))) {
+      target.foreignRules.add(rule);
+      for (int step = 0; step < 70; step++) {
+        assertFalse(reachesForeignRule(ACCESS_PORT, label) || reachesForeignRule(1, 16));
+        assertTrue(reachesForeignRule(ACCESS_PORT, 0));
+        fixture.events.runFor(100);
+      }
+    }
+    fixture.assignOwner(0, 2);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
   }
 
   @Test
   void dropRuleOutlastsAuditsAndTakeoversAndIsRepaired() {
     fixture.reserve(null, 1, 0, 1);
-    target.foreignRules.add(DEFAULT_RULE);
-    assertPrioritiesAfterAudit(39_999);
-    target.executed.clear();
+    target.foreignRules.add(HANDOFF_DEFAULT_RULE);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    target.executedStaticCommands.clear();
     target.listingCount = 0;
     fixture.events.runFor(120_000);
     assertEquals(1, target.listingCount);
     fixture.assignOwner(0, 2);
-    assertPrioritiesAfterAudit(39_999);
-    assertEquals(List.of(), target.executed);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(List.of(), target.executedStaticCommands);
     target.mplsDropPriorities.clear();
-    assertPrioritiesAfterAudit(39_999);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
     target.mplsDropPriorities.add(7);
-    assertPrioritiesAfterAudit(39_999);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
   }
 
   @Test
-  void dropRuleMovesBelowForeignMplsRulesWithoutAGap() {
-    target.foreignRules.add(DEFAULT_RULE);
-    assertPrioritiesAfterAudit(39_999);
-    target.executed.clear();
-    addForeignRule(100, MPLS, /* isDropRule= */ false);
-    addForeignRule(99, MPLS, /* isDropRule= */ true);
-    addForeignRule(1, MPLS, /* isDropRule= */ true);
+  void firstDropRuleGoesBelowForeignMplsRulesAndRisesWithoutAGap() {
+    FlowRule mplsRule = createForeignRule(0, 100, 0, FlowMatch.ofLabel(0, 77));
+    FlowRule foreignDropRule =
+        createForeignRule(0, 99, 0, FlowMatch.ANY_MPLS.withInPort(5)).withInstructions(List.of());
+    restartWithRules(DEFAULT_RULE, mplsRule, foreignDropRule);
     assertPrioritiesAfterAudit(98);
-    assertEquals(
-        List.of(
-            new AddRule(Pipeline.createMplsDropRule(98)),
-            new DeleteRule(Pipeline.createMplsDropRule(39_999).getKey())),
-        target.executed);
-    assertConditions();
-  }
-
-  /** Asserts a symptom of the known issue SECURITY-23. */
-  @Test
-  void defaultRuleWithoutAFreePriorityAboveItIsOnlyReported() {
-    target.foreignRules.add(DEFAULT_RULE);
-    addForeignRule(1, MPLS, /* isDropRule= */ false);
-    assertPrioritiesAfterAudit();
-    assertConditions(SwitchCondition.FOREIGN_RULE);
+    assertEquals(Set.of(DEFAULT_RULE, mplsRule, foreignDropRule), Set.copyOf(target.foreignRules));
+    assertTrue(reachesForeignRule(ACCESS_PORT, 77));
+    assertTrue(getConditions().get("s0 FOREIGN_RULE").contains("unknown labels"));
+    target.foreignRules.remove(mplsRule);
+    for (int step = 0; step < 7000; step++) {
+      assertFalse(reachesForeignRule(ACCESS_PORT, 78));
+      fixture.events.runFor(1);
+    }
+    assertEquals(List.of(DROP_PRIORITY), target.mplsDropPriorities);
   }
 
   @Test
-  void removedSwitchGetsNoDropRule() {
+  void handoffRuleYieldsToAForeignRuleOfItsPriority() {
+    restartWithRules(DEFAULT_RULE);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertFalse(target.tables.listAllRules().contains(PIPELINE.createHandoffRule()));
+    assertEquals(List.of(DEFAULT_RULE), target.foreignRules);
+    target.foreignRules.clear();
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(target.tables.listAllRules().contains(PIPELINE.createHandoffRule()));
+  }
+
+  @Test
+  void handoffRuleDoesNotOverwriteARuleThatIsAddedAfterTheListing() {
+    restartWithRules();
+    target.staticRefusal =
+        _ -> {
+          if (target.foreignRules.isEmpty()) {
+            target.foreignRules.add(DEFAULT_RULE);
+          }
+          return false;
+        };
+    fixture.events.runFor(1000);
+    target.staticRefusal = _ -> false;
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(List.of(DEFAULT_RULE), target.foreignRules);
+  }
+
+  @Test
+  void removedSwitchKeepsItsStaticRulesOnlyForTheHandoffTable() {
+    target.foreignRules.add(HANDOFF_DEFAULT_RULE);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
     var removal = InventoryChange.newBuilder().addRemovedSwitches(0).build();
     fixture.log.add(controller ->
         controller.applyInventory(InventoryChanges.previewChange(fixture.inventory, removal)));
-    fixture.events.runFor(500);
-    target.foreignRules.add(DEFAULT_RULE);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(reachesForeignRule(ACCESS_PORT, 0));
+    target.foreignRules.clear();
     assertPrioritiesAfterAudit();
+    assertEquals(List.of(), target.tables.listAllRules());
   }
 
-  /** Asserts a symptom of the known issue WRONG-63: the drop rule precedes the MPLS rule. */
+  /** Regression test of WRONG-63: the other writer needs no command of the owner. */
   @Test
-  void fullTableKeepsTheDropRuleAboveAForeignMplsRule() {
-    target.foreignRules.add(DEFAULT_RULE);
-    assertPrioritiesAfterAudit(39_999);
+  void entryRuleWorksAtOnceOnAFullTable() {
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
     target.refusal = command -> command instanceof AddRule;
-    addForeignRule(100, MPLS, /* isDropRule= */ false);
-    fixture.events.runFor(20_000);
-    assertPrioritiesAfterAudit(39_999);
+    target.staticRefusal = target.refusal;
+    target.foreignRules.addAll(List.of(HANDOFF_DEFAULT_RULE, createEntryRule(ACCESS_PORT)));
+    assertTrue(reachesForeignRule(ACCESS_PORT, 77));
+    assertFalse(reachesForeignRule(ACCESS_PORT + 1, 77));
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(Map.of(), getConditions());
   }
 
-  /** Asserts the symptom of the known issue OUTAGE-65. */
   @Test
-  void refusedDropRuleTakesTheEntryThatATeardownFrees() {
+  void entryRuleOnALinkIsReported() {
+    int port = fixture.inventory.getSourcePort(fixture.inventory.getOutgoingLinks(0)[0]);
+    target.foreignRules.add(createEntryRule(port));
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(getConditions().get("s0 FOREIGN_RULE").endsWith("link on port " + port));
+  }
+
+  /** Regression test of OUTAGE-65. */
+  @Test
+  void foreignRuleLeavesTheEntryThatATeardownFreesToTheRestoration() {
     int slot = fixture.reserve(null, 1, 1, 0);
-    fixture.events.runFor(100);
-    target.refusal =
-        command ->
-            command instanceof AddRule
-                && target.rules.size() + target.mplsDropPriorities.size() > 0;
-    target.foreignRules.add(DEFAULT_RULE);
-    assertPrioritiesAfterAudit();
+    fixture.events.runFor(1000);
+    target.foreignRules.add(createForeignRule(0, 5, 0, FlowMatch.ANY));
+    target.tables.model.setMaxRuleCount(target.tables.listAllRules().size());
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
     fixture.deactivate(slot, Phase.DOWN);
-    fixture.events.runFor(5500); // Covers the deletion and the next retry.
+    fixture.events.runFor(5500);
     fixture.reroute(slot, 1, 1, 2, 0);
-    assertPrioritiesAfterAudit(39_999);
-    assertEquals(List.of(), target.listRules(), "OUTAGE-65 is fixed");
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(fixture.records.get(slot).isConfirmed());
+    assertEquals(1, target.listRules().size());
   }
 
   @Test
-  void refusedDropRuleIsReportedAndRetried() {
-    target.refusal = command -> command instanceof AddRule;
-    target.foreignRules.add(DEFAULT_RULE);
+  void refusedDropRuleIsReportedAndRetriedAndDelaysConfirmations() {
+    target.staticRefusal = command -> command instanceof AddRule;
+    restartWithRules();
+    int slot = fixture.reserve(null, 1, 1, 0);
     assertPrioritiesAfterAudit();
-    assertConditions(SwitchCondition.REFUSED_REQUEST);
-    target.refusal = _ -> false;
-    assertPrioritiesAfterAudit(39_999);
-    assertConditions();
+    assertEquals(Set.of("s0 REFUSED_RULE"), getConditions().keySet());
+    assertFalse(fixture.records.get(slot).isConfirmed());
+    target.staticRefusal = _ -> false;
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(Map.of(), getConditions());
+    assertTrue(fixture.records.get(slot).isConfirmed());
   }
 }

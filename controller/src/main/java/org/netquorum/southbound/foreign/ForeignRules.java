@@ -1,5 +1,6 @@
 package org.netquorum.southbound.foreign;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -65,6 +66,19 @@ public final class ForeignRules {
       }
     }
     return usedPriorities.previousClearBit(maxPriority);
+  }
+
+  /** Returns a short listing with the same static rules, which is cheap to keep. */
+  public List<FlowRule> listStaticRuleInputs() {
+    List<FlowRule> inputs = new ArrayList<>();
+    listUnmovedRules().stream()
+        .filter(rule -> rule.priority() == 0 || rule.match().isMpls())
+        .forEach(inputs::add);
+    listHandoffTable().stream().limit(1).forEach(inputs::add);
+    if (listedDropPriority >= 0) {
+      inputs.add(Pipeline.createMplsDropRule(listedDropPriority));
+    }
+    return List.copyOf(inputs);
   }
 
   public List<FlowRule> listHandoffTable() {

@@ -38,9 +38,6 @@ public sealed interface ControllerMessage {
   /** Counts the rules of one page. */
   record CountRulePage(RulePage page) implements ControllerMessage {}
 
-  /** Counts the rules of all tables that use one meter. */
-  record CountMeterRules(int meterId) implements ControllerMessage {}
-
   /** Lists one meter. */
   record ListMeter(int meterId) implements ControllerMessage {}
 

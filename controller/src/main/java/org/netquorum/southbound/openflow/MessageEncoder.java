@@ -20,7 +20,6 @@ import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_AGGREGATE;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_FLOW;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_CONFIG;
-import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_METER_STATS;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_DESC;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_PORT_STATS;
 import static org.netquorum.southbound.openflow.WireFormat.MULTIPART_REQUEST;
@@ -31,7 +30,6 @@ import static org.netquorum.southbound.openflow.WireFormat.VERSION;
 import io.netty.buffer.ByteBuf;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
-import org.netquorum.southbound.openflow.ControllerMessage.CountMeterRules;
 import org.netquorum.southbound.openflow.ControllerMessage.CountRulePage;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
@@ -70,8 +68,6 @@ public final class MessageEncoder {
           case CountRulePage(RulePage page) ->
               writeRuleQuery(MULTIPART_AGGREGATE, page.cookie(), page.cookieMask(), output);
           case ListMeter list -> writeMeterQuery(MULTIPART_METER_CONFIG, list.meterId(), output);
-          case CountMeterRules count ->
-              writeMeterQuery(MULTIPART_METER_STATS, count.meterId(), output);
           case AddRule add -> writeAddRule(add.rule(), output);
           case DeleteRule(FlowKey key) ->
               writeDeleteRule(key, COOKIE_MARKER, COOKIE_MARKER_MASK, output);

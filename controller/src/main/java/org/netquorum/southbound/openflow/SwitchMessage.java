@@ -169,9 +169,6 @@ public sealed interface SwitchMessage {
    */
   record Meter(int meterId, long rateKbps, long burstKilobits) {}
 
-  /** The number of rules that use one meter; 0 if the switch lacks the meter or the counter. */
-  record MeterRuleCount(long count) implements SwitchMessage {}
-
   /** The number of buckets of one group; 0 if the switch lacks the group. */
   record GroupBucketCount(int count) implements SwitchMessage {}
 

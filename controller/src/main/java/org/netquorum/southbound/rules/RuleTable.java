@@ -19,6 +19,7 @@ import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.RevalidationTracker;
+import org.netquorum.southbound.foreign.ForeignRules;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -136,7 +137,7 @@ public final class RuleTable {
 
   /** {@code rules} are the foreign rules of a listing, and ours that no reservation has. */
   public void setListedRules(List<FlowRule> rules) {
-    listedRules = rules;
+    listedRules = new ForeignRules(getPipeline(), rules).listStaticRuleInputs();
     updateStaticRules().forEach(this::enqueue);
   }
 
@@ -194,7 +195,7 @@ public final class RuleTable {
     }
     reconciler.getOccupancy(TableKind.RULES).setListedCount(actual.getOwnRuleCount());
     reconciler.getOccupancy(TableKind.METERS).setListedCount(getMeters().getMeterCount());
-    listedRules = actual.listStaticRuleInputs();
+    listedRules = new ForeignRules(pipeline, actual.listStaticRuleInputs()).listStaticRuleInputs();
     updateStaticRules();
     if (!ingresses.isEmpty()) {
       getRevalidations().recordChange();

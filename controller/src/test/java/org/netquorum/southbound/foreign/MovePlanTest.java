@@ -116,6 +116,8 @@ class MovePlanTest {
       Runnable reconcile =
           () -> {
             List<FlowRule> staticRules = new ForeignRules(PIPELINE, rules).createTableRules();
+            List<FlowRule> inputs = new ForeignRules(PIPELINE, rules).listStaticRuleInputs();
+            assertEquals(staticRules, new ForeignRules(PIPELINE, inputs).createTableRules());
             rules.removeIf(FlowRule::isOwn);
             rules.addAll(staticRules);
             checkPackets.run();

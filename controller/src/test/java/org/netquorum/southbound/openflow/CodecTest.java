@@ -647,19 +647,4 @@ class CodecTest {
         new SwitchMessage.GroupBucketCount(2),
         decode(reply.setEntries(List.of(entry.build())).build()));
   }
-
-  @Test
-  void rulesOfAMeterAreCountedByItsStatistics() throws Exception {
-    assertEquals(
-        FACTORY.buildMeterStatsRequest().setXid(5).setMeterId(7).build(),
-        encode(new ControllerMessage.CountMeterRules(7)));
-    assertEquals(
-        new SwitchMessage.MeterRuleCount(0), decode(FACTORY.buildMeterStatsReply().build()));
-    for (long flowCount : new long[] {2, 0xffffffffL}) {
-      var statistics = FACTORY.buildMeterStats().setMeterId(7).setFlowCount(flowCount).build();
-      assertEquals(
-          new SwitchMessage.MeterRuleCount(flowCount == 2 ? 2 : 0),
-          decode(FACTORY.buildMeterStatsReply().setEntries(List.of(statistics)).build()));
-    }
-  }
 }
