@@ -1,4 +1,4 @@
-# WRONG-55: overlapping cached flows misdeliver the packets of installed reservations (open)
+# WRONG-55: overlapping cached flows misdeliver the packets of installed reservations (refused at admission since 0.4.0)
 
 **Found by** an independent model tester of the switches, who saw 13 misdelivered packets once. A second one reproduced a misdelivery that fits them.
 
@@ -23,3 +23,5 @@ finds the one to modify by a packet lookup, which can return the other. Version 
 OpenFlow can do neither of the last two, so the controller has no fix. The deployment guide asks for 3.5 or for that command.
 
 **Test.** `known-issues/run WRONG-55` is expected to fail.
+
+**Since 0.4.0** admission refuses overlapping prefixes on such versions; see [match-overlaps.md](match-overlaps.md). The script became `DatapathContract.overlappingPrefixesAreAcceptedOnlyOnAFixedVersion`.
