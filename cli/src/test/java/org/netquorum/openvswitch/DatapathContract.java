@@ -1,5 +1,9 @@
 package org.netquorum.openvswitch;
 
+import org.netquorum.api.Topology;
+
+import org.netquorum.api.Node;
+
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -229,8 +233,31 @@ abstract class DatapathContract {
     assertDelivered("h2", createFrame(VLAN_7));
   }
 
+  /** The regression test of WRONG-55. */
+  @Test
+  void overlappingPrefixesAreAcceptedOnlyOnAFixedVersion() throws Exception {
+    setOverlapSupport(false);
+    reservePath("wide", 1, TO_H3.toBuilder().setIpv4Destination("198.51.100.0/24").build());
+    Match narrow = TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build();
+    String version = testbed.runScript("s1", "ovs-vswitchd --version");
+    if (version.matches("(?s).*\\(Open vSwitch\\) (2\\.|3\\.[0-4]\\.).*")) {
+      NetquorumException refusal =
+          assertThrows(NetquorumException.class, () -> reservePath("narrow", 1, narrow));
+      assertEquals(Reason.MATCH_CONFLICT, refusal.getReason());
+      assertTrue(refusal.getMessage().contains("WRONG-55"), refusal.getMessage());
+    } else {
+      reservePath("narrow", 1, narrow);
+    }
+  }
+
+  private void setOverlapSupport(boolean isSupported) {
+    Node.Builder source = Node.newBuilder().setId("s1").setSupportsOverlappingPrefixes(isSupported);
+    client.loadTopology(Topology.newBuilder().addNodes(source).build());
+  }
+
   @Test
   void restartedSwitchGivesNoFrameOfANarrowMatchToAWiderOne() throws Exception {
+    setOverlapSupport(true);
     reservePath("wide", 1, TO_H3);
     // Several wider matches make it unlikely that an arbitrary order starts with the narrow one.
     for (int prefixLength = 22; prefixLength < 28; prefixLength++) {

@@ -1,5 +1,13 @@
 package org.netquorum.simulation;
 
+import org.netquorum.simulation.checker.DisjointMatches;
+
+import org.netquorum.simulation.checker.SwitchCapacity;
+
+import java.util.function.BiFunction;
+
+import org.netquorum.api.Topology;
+
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,14 +65,14 @@ public final class ControllerSimulation {
   private boolean faultPhase = true;
 
   private ControllerSimulation(long seed, PrintStream traceOutput) {
-    this(seed, traceOutput, RequestLimits.DEFAULT);
+    this(seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false);
   }
 
-  private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits) {
+  private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits, boolean hasSwitchLimits) {
     random = new SplittableRandom(seed).split();
     deployment =
         new SimulatedDeployment(
-            drawSettings(random, selectFlowCacheLag(seed), requestLimits), random);
+            drawSettings(random, selectFlowCacheLag(seed), requestLimits, hasSwitchLimits), random);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     if (traceOutput == null) {
@@ -88,7 +96,13 @@ public final class ControllerSimulation {
   }
 
   static Result runSeedWithRequestLimits(long seed, RequestLimits requestLimits) {
-    ControllerSimulation simulation = new ControllerSimulation(seed, null, requestLimits);
+    ControllerSimulation simulation = new ControllerSimulation(seed, null, requestLimits, /* hasSwitchLimits= */ false);
+    return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+  }
+
+  /** Declares small tables and access ports, and sends half of the matches without allow_overlap. */
+  static Result runSeedWithSwitchLimits(long seed, PrintStream traceOutput) {
+    var simulation = new ControllerSimulation(seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ true);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
   }
 
@@ -108,7 +122,7 @@ public final class ControllerSimulation {
   }
 
   private static DeploymentSettings drawSettings(
-      RandomGenerator random, FlowCacheLag flowCacheLag, RequestLimits requestLimits) {
+      RandomGenerator random, FlowCacheLag flowCacheLag, RequestLimits requestLimits, boolean hasSwitchLimits) {
     // Small limits make a short run evict entries, compact the log and send snapshots.
     ConsensusOptions.Limits limits =
         random.nextInt(4) == 0
@@ -122,9 +136,14 @@ public final class ControllerSimulation {
         random.nextInt(20),
         random.nextBoolean() ? 100 : random.nextInt(5000),
         limits,
-        Topologies.drawRingWithChords(random.nextInt(4, 10), random),
+        drawTopology(random, hasSwitchLimits),
         flowCacheLag,
         requestLimits);
+  }
+
+  private static Topology drawTopology(RandomGenerator random, boolean hasSwitchLimits) {
+    Topology topology = Topologies.drawRingWithChords(random.nextInt(4, 10), random);
+    return hasSwitchLimits ? Topologies.addSwitchLimits(topology, random) : topology;
   }
 
   private Result runPhases(
@@ -137,6 +156,8 @@ public final class ControllerSimulation {
             new TimelyAnswers(),
             new MonotonicRevisions(history),
             new LinkCapacity(deployment.getDataPlane(), networkHistory),
+            new SwitchCapacity(deployment),
+            new DisjointMatches(),
             new SingleOwner(deployment),
             new BoundedViews(deployment.getDataPlane(), networkHistory),
             new MinorityRefusal(deployment, operator),

@@ -36,6 +36,12 @@ class ControllerSimulationTest {
     assertDoesNotThrow(() -> ControllerSimulation.runSeedWithRequestLimits(seed, limits));
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void smallTablesAndAccessPortsBreakNoPromise(long seed) {
+    assertDoesNotThrow(() -> ControllerSimulation.runSeedWithSwitchLimits(seed, null));
+  }
+
   /** The control of a row of {@link SeededBugTest}, on its seeds without flow cache lag. */
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {17, 18, 19, 20})

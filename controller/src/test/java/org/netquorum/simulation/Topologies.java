@@ -1,5 +1,9 @@
 package org.netquorum.simulation;
 
+import org.netquorum.inventory.Inventory;
+
+import org.netquorum.api.Node;
+
 import java.util.random.RandomGenerator;
 import org.netquorum.api.Topology;
 
@@ -11,7 +15,33 @@ public final class Topologies {
   /** More than twice what all reservations of a workload can book. */
   public static final long UNLIMITED_MBPS = 1_000_000;
 
+  /** The {@code in_port} of all matches in a topology {@link #addSwitchLimits with limits}. */
+  public static final int ACCESS_PORT = 90;
+
   private Topologies() {}
+
+  /** Gives each switch a capacity on its access port, and most of them small tables. */
+  static Topology addSwitchLimits(Topology unlimited, RandomGenerator random) {
+    Topology.Builder topology = unlimited.toBuilder();
+    for (Node.Builder node : topology.getNodesBuilderList()) {
+      long linkCount =
+          unlimited.getLinksList().stream()
+              .filter(link -> link.getSource().equals(node.getId()) || link.getTarget().equals(node.getId()))
+              .count();
+      node.addAccessPortsBuilder().setPort(ACCESS_PORT).setCapacityMbps(random.nextInt(80, 300));
+      if (random.nextInt(4) > 0) {
+        node.setMaxRules((int) linkCount + random.nextInt(8, 20));
+      }
+      if (random.nextBoolean()) {
+        node.setMaxMeters(random.nextInt(2, 8));
+      }
+    }
+    return topology.build();
+  }
+
+  public static boolean hasSwitchLimits(Topology topology) {
+    return topology.getNodes(0).getAccessPortsCount() > 0;
+  }
 
   public static String formatSwitchId(int switchIndex) {
     return "s" + switchIndex;

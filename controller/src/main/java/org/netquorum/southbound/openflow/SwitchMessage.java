@@ -32,10 +32,6 @@ public sealed interface SwitchMessage {
   record Description(Dialect dialect, String software) implements SwitchMessage {
     private static final Pattern VERSION = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})\\b");
 
-    public Description(Dialect dialect) {
-      this(dialect, "");
-    }
-
     /** Returns false for Open vSwitch, unless it is 3.5 or later, which ended WRONG-55. */
     public boolean supportsNestedPrefixes() {
       Matcher version = VERSION.matcher(software);

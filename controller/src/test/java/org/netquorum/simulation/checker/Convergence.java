@@ -117,12 +117,13 @@ public final class Convergence {
     List<Reservation> reservations = listReservations();
     checkedReservations = reservations;
     Map<Integer, LinkBooking> bookings = operator.readBookings();
+    FreeEntries entries = new FreeEntries(deployment, operator);
     long[] reservedMbps = new long[2 * dataPlane.getLinkCount()];
     int expectedRuleCount = 0;
     int expectedMeterCount = 0;
     for (Reservation reservation : reservations) {
       PacketTrace trace = dataPlane.tracePacket(reservation);
-      if (!isSettled(reservation, trace, bookings)) {
+      if (!isSettled(reservation, trace, bookings, entries)) {
         return Optional.of("the packets of " + reservation + " take " + trace);
       }
       trace
@@ -154,7 +155,7 @@ public final class Convergence {
   }
 
   private boolean isSettled(
-      Reservation reservation, PacketTrace trace, Map<Integer, LinkBooking> bookings) {
+      Reservation reservation, PacketTrace trace, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
     if (reservation.getState() == ReservationState.DOWN) {
       return trace.result() == PacketTrace.Result.DROP_RULE
           && dataPlane.computeMinDelayMicros(
@@ -162,7 +163,7 @@ public final class Convergence {
                   reservation.getDestination(),
                   direction ->
                       ExactAdmission.getFreeMbps(bookings.get(direction))
-                          >= reservation.getBandwidthMbps())
+                          >= reservation.getBandwidthMbps() && entries.canEnter(direction, reservation.getDestination(), /* isMove= */ true))
               > reservation.getMaxDelayUs();
     }
     return reservation.getState() == ReservationState.INSTALLED

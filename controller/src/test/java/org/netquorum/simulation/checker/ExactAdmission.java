@@ -54,6 +54,7 @@ public final class ExactAdmission {
 
   private void runProbes() {
     Map<Integer, LinkBooking> bookings = operator.readBookings();
+    FreeEntries entries = new FreeEntries(deployment, operator);
     for (int probe = 0; probe < PROBE_COUNT; probe++) {
       // The bandwidth fills a link exactly, or exceeds it by 1 Mbit/s.
       LinkBooking link = bookings.get(random.nextInt(bookings.size()));
@@ -75,7 +76,7 @@ public final class ExactAdmission {
                 .setMaxDelayUs(maxDelayMicros - requestCount)
                 .setRequestId(random.nextLong())
                 .build(),
-            bookings);
+            bookings, entries);
       }
     }
     InvariantViolation.check(
@@ -84,11 +85,12 @@ public final class ExactAdmission {
         () -> "a link read shows the booking of a confirmed release");
   }
 
-  private void checkRequest(ReserveRequest request, Map<Integer, LinkBooking> bookings) {
+  private void checkRequest(ReserveRequest request, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
     Reason expected =
-        hasPath(
+        entries.canAddEnds(request.getSource(), request.getDestination()) && hasPath(
                 request,
-                direction -> getFreeMbps(bookings.get(direction)) >= request.getBandwidthMbps())
+                direction -> getFreeMbps(bookings.get(direction)) >= request.getBandwidthMbps()
+                  && entries.canEnter(direction, request.getDestination(), /* isMove= */ false))
             ? Reason.REASON_UNSPECIFIED
             : hasPath(request, _ -> true) ? Reason.NO_CAPACITY : Reason.NO_PATH;
     var reserve =

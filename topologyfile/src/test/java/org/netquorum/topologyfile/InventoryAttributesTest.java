@@ -1,0 +1,121 @@
+package org.netquorum.topologyfile;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.TextFormat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.Topology;
+import org.netquorum.config.InvalidFileException;
+
+class InventoryAttributesTest {
+  /** The link takes the lowest port of "a" that is no access port. */
+  private static final String EXPECTED =
+      """
+      nodes { id: 'a' dpid: 1 region: 'default' max_rules: 100 max_meters: 0 flow_cache_lag_ms: 0
+              supports_overlapping_prefixes: true
+              access_ports { port: 1 capacity_mbps: 10 } access_ports { port: 2 capacity_mbps: 20 } }
+      nodes { id: 'b' dpid: 2 region: 'default' clear: 'max_rules' }
+      links { source: 'a' target: 'b' source_port: 3 target_port: 1 capacity_mbps: 10000
+              delay_us: 1000 risk_groups: ['duct 7', '12'] }
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void jsonHasTheAttributesAndIsWrittenWithThem() throws IOException {
+    TopologyFile file =
+        readFile(
+            "t.json",
+            """
+            {'nodes': [{'id': 'a', 'maxRules': 100, 'max_meters': 0, 'flow_cache_lag_ms': 0,
+                        'supports_overlapping_prefixes': true,
+                        'access_ports': [{'port': 1, 'capacity_mbps': 10}, {'capacity_mbps': 20, 'port': 2}]},
+                       {'id': 'b', 'clear': ['max_rules']}],
+             'links': [{'source': 'a', 'target': 'b', 'risk_groups': ['duct 7', 12]}]}
+            """);
+    assertExpected(file);
+    TopologyFiles.write(file, directory.resolve("copy.json"));
+    assertExpected(TopologyFiles.read(directory.resolve("copy.json")));
+  }
+
+  @Test
+  void gmlHasListsAsRepeatedKeys() throws IOException {
+    assertExpected(
+        readFile(
+            "t.gml",
+            """
+            graph [
+              node [ id 'a' max_rules 100 max_meters 0 flow_cache_lag_ms 0 supports_overlapping_prefixes 1
+                     access_ports [ port 1 capacity_mbps 10 ] access_ports [ port 2 capacity_mbps 20 ] ]
+              node [ id 'b' clear '_networkx_list_start' clear 'max_rules' ]
+              edge [ source 'a' target 'b' risk_groups 'duct 7' risk_groups 12 ] ]
+            """));
+  }
+
+  @Test
+  void graphmlHasListsAsText() throws IOException {
+    assertExpected(
+        readFile(
+            "t.graphml",
+            """
+            <graphml><graph>
+              <node id='a'><data key='max_rules'>100</data><data key='max_meters'>0</data>
+                <data key='flow_cache_lag_ms'>0</data><data key='supports_overlapping_prefixes'>True</data>
+                <data key='access_ports'>1:10, 2:20</data></node>
+              <node id='b'><data key='clear'>max_rules</data></node>
+              <edge source='a' target='b'><data key='risk_groups'>duct 7, 12</data></edge>
+            </graph></graphml>
+            """));
+  }
+
+  @Test
+  void bothDirectionsOfALinkAddTheirRiskGroups() throws IOException {
+    TopologyFile file =
+        readFile(
+            "t.json",
+            """
+            {'directed': true, 'nodes': [{'id': 'a'}, {'id': 'b'}],
+             'links': [{'source': 'a', 'target': 'b', 'risk_groups': ['x, y']},
+                       {'source': 'b', 'target': 'a', 'risk_groups': ['z', 'x, y']}]}
+            """);
+    assertEquals(List.of("x, y", "z"), file.topology().getLinks(0).getRiskGroupsList());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'max_rules': -1 | max_rules "-1"
+          'max_meters': 1.5 | must be an integer
+          'access_ports': [{'port': 1}, {'capacity_mbps': 2}] | needs port and capacity_mbps
+          'access_ports': [{'port': 1, 'speed': 2}] | is not read
+          'access_ports': [10] | is not read
+          'access_ports': '10' | PORT:CAPACITY_MBPS
+          'clear': [{'name': 'max_rules'}] | must be a list of strings
+          """)
+  void invalidValueIsRefused(String attribute, String expectedMessage) {
+    String content = "{'nodes': [{'id': 'a', %s}], 'links': []}".formatted(attribute);
+    String message = assertThrows(InvalidFileException.class, () -> readFile("t.json", content)).getMessage();
+    assertTrue(message.contains(expectedMessage), message);
+  }
+
+  private static void assertExpected(TopologyFile file) throws IOException {
+    assertEquals(TextFormat.parse(EXPECTED, Topology.class), file.topology());
+  }
+
+  /** Single quotes in {@code content} stand for double quotes. */
+  private TopologyFile readFile(String name, String content) throws IOException {
+    return TopologyFiles.read(Files.writeString(directory.resolve(name), content.replace('\'', '"')));
+  }
+}
