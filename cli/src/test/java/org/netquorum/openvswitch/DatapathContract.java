@@ -1,9 +1,5 @@
 package org.netquorum.openvswitch;
 
-import org.netquorum.api.Topology;
-
-import org.netquorum.api.Node;
-
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -36,6 +32,7 @@ import org.netquorum.api.Hop;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Match;
 import org.netquorum.api.MoveForeignRulesRequest;
+import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
@@ -43,6 +40,7 @@ import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.Topology;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;

@@ -48,7 +48,8 @@ class SwitchBookingsTest {
 
   @AfterEach
   void releaseReservations() {
-    TestCluster.listReservations(client).keySet()
+    TestCluster.listReservations(client)
+        .keySet()
         .forEach(id -> client.release(ReleaseRequest.newBuilder().setId(id).build()));
   }
 
@@ -56,7 +57,8 @@ class SwitchBookingsTest {
   void accessPortIsBookedListedAndExported() throws Exception {
     loadNode("{'id': 'c', 'access_ports': [{'port': 11, 'capacity_mbps': 100}]}");
     reserve("first", 60, "--vlan 1 --egress-port 11").assertSuccess();
-    reserve("second", 41, "--vlan 2 --egress-port 11").assertFailure("egress_port 11 of switch \"c\" has capacity_mbps 100");
+    reserve("second", 41, "--vlan 2 --egress-port 11")
+        .assertFailure("egress_port 11 of switch \"c\" has capacity_mbps 100");
     String bookings = runCommand("links --switch c --port 11").output();
     assertTrue(bookings.matches("(?s).*c:11 +out +100 +60 +0.*"), bookings);
     Path exported = cluster.directory.resolve("exported.json");
@@ -95,13 +97,15 @@ class SwitchBookingsTest {
   void declaredLimitSendsPathsElsewhereAndThenRefuses() throws Exception {
     // One entry is headroom.
     for (String id : List.of("b", "d")) {
-      loadNode("{'id': '%s', 'max_rules': %d}".formatted(id, readRuleBooking(id).getBookedCount() + 2));
+      loadNode(
+          "{'id': '%s', 'max_rules': %d}".formatted(id, readRuleBooking(id).getBookedCount() + 2));
     }
     try {
       reserve("first", 1, "--vlan 1").assertSuccess();
       reserve("second", 1, "--vlan 2").assertSuccess();
       reserve("third", 1, "--vlan 3").assertFailure("has max_rules");
-      assertEquals(List.of("b", "d"), List.of(getTransitSwitch("first"), getTransitSwitch("second")));
+      assertEquals(
+          List.of("b", "d"), List.of(getTransitSwitch("first"), getTransitSwitch("second")));
       emulators.setLinkUp("b", 1, false).get();
       waitUntil(() -> getTransitSwitch("first"), "d"::equals);
     } finally {
@@ -141,7 +145,9 @@ class SwitchBookingsTest {
 
   private static String getTransitSwitch(String id) {
     Reservation reservation = TestCluster.listReservations(client).get(id);
-    return reservation.getState() == ReservationState.INSTALLED ? reservation.getPath(1).getSwitch() : "";
+    return reservation.getState() == ReservationState.INSTALLED
+        ? reservation.getPath(1).getSwitch()
+        : "";
   }
 
   /** Single quotes in {@code nodes} stand for double quotes. */

@@ -183,7 +183,10 @@ final class ClientWorkload {
               "10.%d.%d.0/%d".formatted(state.number / 4, groupOffset, groupOffset == 0 ? 16 : 24))
           .setEgressPort(FIRST_EGRESS_PORT + tag);
       if (Topologies.hasSwitchLimits(deployment.getSettings().topology())) {
-        request.setAllowOverlap(random.nextBoolean()).getMatchBuilder().setInPort(Topologies.ACCESS_PORT);
+        request
+            .setAllowOverlap(random.nextBoolean())
+            .getMatchBuilder()
+            .setInPort(Topologies.ACCESS_PORT);
       }
     }
     return request;

@@ -1,13 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.simulation.checker.DisjointMatches;
-
-import org.netquorum.simulation.checker.SwitchCapacity;
-
-import java.util.function.BiFunction;
-
-import org.netquorum.api.Topology;
-
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.netquorum.api.Reason;
+import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
@@ -28,6 +21,7 @@ import org.netquorum.simulation.checker.BoundedViews;
 import org.netquorum.simulation.checker.CatchUpFirst;
 import org.netquorum.simulation.checker.Convergence;
 import org.netquorum.simulation.checker.CorrectEgress;
+import org.netquorum.simulation.checker.DisjointMatches;
 import org.netquorum.simulation.checker.Durability;
 import org.netquorum.simulation.checker.ExactAdmission;
 import org.netquorum.simulation.checker.InstalledDelivery;
@@ -39,6 +33,7 @@ import org.netquorum.simulation.checker.NetworkHistory;
 import org.netquorum.simulation.checker.ReservationHistory;
 import org.netquorum.simulation.checker.SingleOwner;
 import org.netquorum.simulation.checker.StoppableMinority;
+import org.netquorum.simulation.checker.SwitchCapacity;
 import org.netquorum.simulation.checker.TimelyAnswers;
 import org.netquorum.simulation.checker.TruthfulRefusals;
 
@@ -68,7 +63,8 @@ public final class ControllerSimulation {
     this(seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false);
   }
 
-  private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits, boolean hasSwitchLimits) {
+  private ControllerSimulation(
+      long seed, PrintStream traceOutput, RequestLimits requestLimits, boolean hasSwitchLimits) {
     random = new SplittableRandom(seed).split();
     deployment =
         new SimulatedDeployment(
@@ -96,13 +92,18 @@ public final class ControllerSimulation {
   }
 
   static Result runSeedWithRequestLimits(long seed, RequestLimits requestLimits) {
-    ControllerSimulation simulation = new ControllerSimulation(seed, null, requestLimits, /* hasSwitchLimits= */ false);
+    ControllerSimulation simulation =
+        new ControllerSimulation(seed, null, requestLimits, /* hasSwitchLimits= */ false);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
   }
 
-  /** Declares small tables and access ports, and sends half of the matches without allow_overlap. */
+  /**
+   * Declares small tables and access ports, and sends half of the matches without allow_overlap.
+   */
   static Result runSeedWithSwitchLimits(long seed, PrintStream traceOutput) {
-    var simulation = new ControllerSimulation(seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ true);
+    var simulation =
+        new ControllerSimulation(
+            seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ true);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
   }
 
@@ -122,7 +123,10 @@ public final class ControllerSimulation {
   }
 
   private static DeploymentSettings drawSettings(
-      RandomGenerator random, FlowCacheLag flowCacheLag, RequestLimits requestLimits, boolean hasSwitchLimits) {
+      RandomGenerator random,
+      FlowCacheLag flowCacheLag,
+      RequestLimits requestLimits,
+      boolean hasSwitchLimits) {
     // Small limits make a short run evict entries, compact the log and send snapshots.
     ConsensusOptions.Limits limits =
         random.nextInt(4) == 0
@@ -163,7 +167,8 @@ public final class ControllerSimulation {
             new MinorityRefusal(deployment, operator),
             new StoppableMinority(operator),
             new CatchUpFirst(deployment),
-            new TruthfulRefusals(deployment.getDataPlane(), networkHistory),
+            new TruthfulRefusals(
+                deployment.getDataPlane(), networkHistory, deployment.getSettings().topology()),
             new CorrectEgress(deployment.getDataPlane()),
             new InstalledDelivery(
                 deployment.getDataPlane(), history, networkHistory, deployment::getNanos))

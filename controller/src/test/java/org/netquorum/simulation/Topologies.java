@@ -1,10 +1,7 @@
 package org.netquorum.simulation;
 
-import org.netquorum.inventory.Inventory;
-
-import org.netquorum.api.Node;
-
 import java.util.random.RandomGenerator;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 
 /** Generates the physical networks of simulated deployments. */
@@ -26,7 +23,8 @@ public final class Topologies {
     for (Node.Builder node : topology.getNodesBuilderList()) {
       long linkCount =
           unlimited.getLinksList().stream()
-              .filter(link -> link.getSource().equals(node.getId()) || link.getTarget().equals(node.getId()))
+              .filter(link ->
+                  link.getSource().equals(node.getId()) || link.getTarget().equals(node.getId()))
               .count();
       node.addAccessPortsBuilder().setPort(ACCESS_PORT).setCapacityMbps(random.nextInt(80, 300));
       if (random.nextInt(4) > 0) {

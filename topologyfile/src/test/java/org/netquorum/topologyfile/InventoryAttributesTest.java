@@ -106,7 +106,8 @@ class InventoryAttributesTest {
           """)
   void invalidValueIsRefused(String attribute, String expectedMessage) {
     String content = "{'nodes': [{'id': 'a', %s}], 'links': []}".formatted(attribute);
-    String message = assertThrows(InvalidFileException.class, () -> readFile("t.json", content)).getMessage();
+    String message =
+        assertThrows(InvalidFileException.class, () -> readFile("t.json", content)).getMessage();
     assertTrue(message.contains(expectedMessage), message);
   }
 
@@ -116,6 +117,7 @@ class InventoryAttributesTest {
 
   /** Single quotes in {@code content} stand for double quotes. */
   private TopologyFile readFile(String name, String content) throws IOException {
-    return TopologyFiles.read(Files.writeString(directory.resolve(name), content.replace('\'', '"')));
+    return TopologyFiles.read(
+        Files.writeString(directory.resolve(name), content.replace('\'', '"')));
   }
 }

@@ -123,6 +123,18 @@ public final class Reconciler {
     }
   }
 
+  /** Counts {@code meter} as unused, and returns the task that enqueues its deletion. */
+  Runnable holdMeterDeletion(TableEntry meter) {
+    meters.addCachedCount(1);
+    return () -> {
+      meters.addCachedCount(-1);
+      enqueue(meter);
+      if (meters.hasWaitingEntries()) {
+        scheduleFlush();
+      }
+    };
+  }
+
   /** Evaluates {@code entry} within this call, so that its confirmation waits in no queue. */
   void evaluate(TableEntry entry) {
     if (entry.stage != Stage.IN_FLIGHT && !tryDefer(entry)) {

@@ -335,8 +335,7 @@ public final class RuleTable {
   }
 
   void enqueueAfterRevalidation(TableEntry entry) {
-    Reconciler reconciler = getAttachment().reconciler();
-    runWhenRevalidated(() -> reconciler.enqueue(entry));
+    runWhenRevalidated(getAttachment().reconciler().holdMeterDeletion(entry));
   }
 
   void runWhenRevalidated(Runnable task) {

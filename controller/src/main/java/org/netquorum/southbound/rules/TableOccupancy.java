@@ -27,6 +27,9 @@ final class TableOccupancy {
   private int inFlightDeletionCount;
   private int freedCount;
 
+  /** The unused entries whose deletion waits for the revalidation of the flow cache. */
+  private int cachedCount;
+
   /** The deletions in flight, and the additions in flight that got a free entry. */
   private int awaitedCount;
 
@@ -53,7 +56,7 @@ final class TableOccupancy {
 
   /** Returns whether an entry will become free without a further decision of the log. */
   boolean hasUnusedEntries() {
-    return inFlightDeletionCount > 0 || peekDeferred() != null || limit.isProbing();
+    return inFlightDeletionCount + cachedCount > 0 || peekDeferred() != null || limit.isProbing();
   }
 
   /** Returns whether additions must wait for the answer to this command while the table is full. */
@@ -72,6 +75,10 @@ final class TableOccupancy {
         limit.onAccepted(installedCount);
       }
     }
+  }
+
+  void addCachedCount(int change) {
+    cachedCount += change;
   }
 
   /** Returns the number of successful deletions since the last call. */
@@ -106,7 +113,7 @@ final class TableOccupancy {
   }
 
   private boolean mustWait() {
-    return getFreeCount() <= 0 && (awaitedCount > 0 || peekDeferred() != null);
+    return getFreeCount() <= 0 && (awaitedCount + cachedCount > 0 || peekDeferred() != null);
   }
 
   boolean hasWaitingEntries() {

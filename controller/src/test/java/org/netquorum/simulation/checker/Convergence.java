@@ -155,7 +155,10 @@ public final class Convergence {
   }
 
   private boolean isSettled(
-      Reservation reservation, PacketTrace trace, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
+      Reservation reservation,
+      PacketTrace trace,
+      Map<Integer, LinkBooking> bookings,
+      FreeEntries entries) {
     if (reservation.getState() == ReservationState.DOWN) {
       return trace.result() == PacketTrace.Result.DROP_RULE
           && dataPlane.computeMinDelayMicros(
@@ -163,7 +166,9 @@ public final class Convergence {
                   reservation.getDestination(),
                   direction ->
                       ExactAdmission.getFreeMbps(bookings.get(direction))
-                          >= reservation.getBandwidthMbps() && entries.canEnter(direction, reservation.getDestination(), /* isMove= */ true))
+                              >= reservation.getBandwidthMbps()
+                          && entries.canEnter(
+                              direction, reservation.getDestination(), /* isMove= */ true))
               > reservation.getMaxDelayUs();
     }
     return reservation.getState() == ReservationState.INSTALLED

@@ -13,8 +13,8 @@ import org.netquorum.simulation.DeploymentObserver;
 import org.netquorum.southbound.openflow.FlowMatch;
 
 /**
- * No read shows overlapping matches of which neither allows that. {@code MATCH_CONFLICT} refuses only
- * a request that does not allow it, and that overlaps the request of another id.
+ * No read shows overlapping matches of which neither allows that. {@code MATCH_CONFLICT} refuses
+ * only a request that does not allow it, and that overlaps the request of another id.
  */
 public final class DisjointMatches implements DeploymentObserver {
   private final List<ReserveRequest> requests = new ArrayList<>();
@@ -28,7 +28,8 @@ public final class DisjointMatches implements DeploymentObserver {
 
   @Override
   public void onCallCompleted(ClientCall<?, ?> call) {
-    if (call.getRequest() instanceof ReserveRequest request && call.getReason() == Reason.MATCH_CONFLICT) {
+    if (call.getRequest() instanceof ReserveRequest request
+        && call.getReason() == Reason.MATCH_CONFLICT) {
       InvariantViolation.check(
           !request.getAllowOverlap()
               && requests.stream()
@@ -47,9 +48,16 @@ public final class DisjointMatches implements DeploymentObserver {
       Reservation first = exclusive.get(index);
       for (Reservation second : exclusive.subList(0, index)) {
         InvariantViolation.check(
-            !first.getSource().equals(second.getSource()) || !haveOverlap(first.getMatch(), second.getMatch()),
+            !first.getSource().equals(second.getSource())
+                || !haveOverlap(first.getMatch(), second.getMatch()),
             this,
-            () -> "the matches of " + first.getId() + " and " + second.getId() + " overlap in " + call);
+            () ->
+                "the matches of "
+                    + first.getId()
+                    + " and "
+                    + second.getId()
+                    + " overlap in "
+                    + call);
       }
     }
   }

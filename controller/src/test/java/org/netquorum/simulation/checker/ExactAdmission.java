@@ -76,7 +76,8 @@ public final class ExactAdmission {
                 .setMaxDelayUs(maxDelayMicros - requestCount)
                 .setRequestId(random.nextLong())
                 .build(),
-            bookings, entries);
+            bookings,
+            entries);
       }
     }
     InvariantViolation.check(
@@ -85,12 +86,16 @@ public final class ExactAdmission {
         () -> "a link read shows the booking of a confirmed release");
   }
 
-  private void checkRequest(ReserveRequest request, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
+  private void checkRequest(
+      ReserveRequest request, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
     Reason expected =
-        entries.canAddEnds(request.getSource(), request.getDestination()) && hasPath(
-                request,
-                direction -> getFreeMbps(bookings.get(direction)) >= request.getBandwidthMbps()
-                  && entries.canEnter(direction, request.getDestination(), /* isMove= */ false))
+        entries.canAddEnds(request.getSource(), request.getDestination())
+                && hasPath(
+                    request,
+                    direction ->
+                        getFreeMbps(bookings.get(direction)) >= request.getBandwidthMbps()
+                            && entries.canEnter(
+                                direction, request.getDestination(), /* isMove= */ false))
             ? Reason.REASON_UNSPECIFIED
             : hasPath(request, _ -> true) ? Reason.NO_CAPACITY : Reason.NO_PATH;
     var reserve =

@@ -50,6 +50,7 @@ final class FreeEntries {
   private static boolean hasFreeEntry(TableBooking table, boolean isMove) {
     return table == null
         || !table.hasDeclaredLimit()
-        || table.getBookedCount() + (isMove ? 0 : table.getHeadroomCount()) < table.getDeclaredLimit();
+        || table.getBookedCount() + (isMove ? 0 : table.getHeadroomCount())
+            < table.getDeclaredLimit();
   }
 }

@@ -1,7 +1,5 @@
 package org.netquorum.simulation.checker;
 
-import org.netquorum.switchmodel.Lookup;
-
 import org.netquorum.api.AccessPort;
 import org.netquorum.api.Node;
 import org.netquorum.consensus.simulation.InvariantViolation;
@@ -12,10 +10,11 @@ import org.netquorum.simulation.SimulatedDeployment;
 import org.netquorum.simulation.SimulatedSwitch;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.Role;
+import org.netquorum.switchmodel.Lookup;
 
 /**
- * A switch never holds more rules or meters than it declares, and the meters of an access port never
- * admit more than its capacity. The switches enforce none of these limits themselves.
+ * A switch never holds more rules or meters than it declares, and the meters of an access port
+ * never admit more than its capacity. The switches enforce none of these limits themselves.
  */
 public final class SwitchCapacity implements DeploymentObserver {
   private final SimulatedDeployment deployment;
@@ -25,7 +24,8 @@ public final class SwitchCapacity implements DeploymentObserver {
   }
 
   @Override
-  public void onCommandExecuted(int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+  public void onCommandExecuted(
+      int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
     Node node = deployment.getSettings().topology().getNodes(switchIndex);
     DataPlane dataPlane = deployment.getDataPlane();
     SimulatedSwitch device = dataPlane.getSwitch(switchIndex);
@@ -48,6 +48,8 @@ public final class SwitchCapacity implements DeploymentObserver {
 
   private void checkLimit(Node node, String unit, long value, long limit) {
     InvariantViolation.check(
-        value <= limit, this, () -> "switch %s has %d %s, above %d".formatted(node.getId(), value, unit, limit));
+        value <= limit,
+        this,
+        () -> "switch %s has %d %s, above %d".formatted(node.getId(), value, unit, limit));
   }
 }

@@ -1,7 +1,9 @@
 package org.netquorum.simulation.checker;
 
 import java.util.function.IntPredicate;
+import org.netquorum.api.Node;
 import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.Topology;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
 import org.netquorum.simulation.ClientCall;
@@ -20,8 +22,10 @@ public final class TruthfulRefusals implements DeploymentObserver {
 
   private final DataPlane dataPlane;
   private final NetworkHistory networkHistory;
+  private final Topology topology;
 
-  public TruthfulRefusals(DataPlane dataPlane, NetworkHistory networkHistory) {
+  public TruthfulRefusals(DataPlane dataPlane, NetworkHistory networkHistory, Topology topology) {
+    this.topology = topology;
     this.dataPlane = dataPlane;
     this.networkHistory = networkHistory;
   }
@@ -41,6 +45,8 @@ public final class TruthfulRefusals implements DeploymentObserver {
         direction ->
             dataPlane.getLink(direction / 2).getCapacityMbps() - request.getBandwidthMbps()
                     > Topologies.UNLIMITED_MBPS / 2
+                && !hasLimit(direction, request)
+                && !hasLimit(direction ^ 1, request)
                 && !call.getErrorMessage().contains("switch \"");
     boolean isTruthful =
         switch (call.getReason()) {
@@ -51,6 +57,16 @@ public final class TruthfulRefusals implements DeploymentObserver {
           default -> true;
         };
     InvariantViolation.check(isTruthful, this, () -> "the network contradicts " + call);
+  }
+
+  /**
+   * Returns whether the source of {@code direction} declares a limit that may refuse the request.
+   */
+  private boolean hasLimit(int direction, ReserveRequest request) {
+    Node node = topology.getNodes(dataPlane.getSourceSwitch(direction));
+    return node.hasMaxRules()
+        || (node.getId().equals(request.getSource())
+            && (node.hasMaxMeters() || request.getMatch().getInPort() != 0));
   }
 
   private boolean hasPath(ReserveRequest request, IntPredicate isUsable) {
