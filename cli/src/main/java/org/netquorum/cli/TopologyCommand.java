@@ -10,9 +10,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "topology",
     description =
-        "Show which links are up; convert, export, generate or load a topology file; or remove a link or switch.",
+        "Show which links are up; convert, discover, export, generate or load a topology file; or remove a link or switch.",
     subcommands = {
       TopologyConvertCommand.class,
+      TopologyDiscoverCommand.class,
       TopologyExportCommand.class,
       TopologyGenerateCommand.class,
       TopologyLoadCommand.class,

@@ -21,6 +21,8 @@ import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
+import org.netquorum.api.DiscoverLinksRequest;
+import org.netquorum.api.DiscoveredLinks;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
@@ -208,6 +210,16 @@ public final class NetquorumClient implements AutoCloseable {
 
   public ListLinksResponse listLinks(ListLinksRequest request) {
     return await(listLinksAsync(request));
+  }
+
+  /** Finds the links that the inventory lacks, by sending frames. It changes no inventory. */
+  public CompletableFuture<DiscoveredLinks> discoverLinksAsync() {
+    return callForValue(
+        InventoryServiceGrpc.getDiscoverLinksMethod(), DiscoverLinksRequest.getDefaultInstance());
+  }
+
+  public DiscoveredLinks discoverLinks() {
+    return await(discoverLinksAsync());
   }
 
   /** Adds or changes switches and links. */

@@ -2,6 +2,7 @@ package org.netquorum.model;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
 /**
@@ -34,9 +35,10 @@ public interface SwitchObserver {
 
   /**
    * The observer reads the result of each link that leaves an owned switch from {@code results},
-   * whenever it reports that switch. Until this call, all links count as verified.
+   * whenever it reports that switch. Until this call, all links count as verified. It passes {@code
+   * failureListener} each link whose source, of any owner, reports a failed probe.
    */
-  default void setProbeResults(IntFunction<ProbeResult> results) {}
+  default void setProbeResults(IntFunction<ProbeResult> results, IntConsumer failureListener) {}
 
   /** The result of a link that leaves the switch has changed. */
   default void onProbeResultChanged(int switchIndex) {}

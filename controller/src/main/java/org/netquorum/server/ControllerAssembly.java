@@ -51,6 +51,7 @@ import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.server.watch.WatchPositions;
 import org.netquorum.southbound.Southbound;
+import org.netquorum.southbound.discovery.LinkDiscovery;
 import org.netquorum.southbound.foreign.MoveRouter;
 import org.netquorum.southbound.session.IsolationDetector;
 import org.netquorum.token.TokenSource;
@@ -78,6 +79,7 @@ public final class ControllerAssembly {
   private static final int FENCE_TOPIC = 9;
   private static final int MEMBER_PROBE_TOPIC = 10;
   private static final int RULE_MOVE_TOPIC = 20;
+  private static final int DISCOVERY_TOPIC = 21;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -93,6 +95,7 @@ public final class ControllerAssembly {
   private final OwnershipManager ownership;
   private final Southbound southbound;
   private final MoveRouter moveRouter;
+  private final LinkDiscovery discovery;
   private final PolicyRunner policy;
   private final FenceTracker fences;
   private final TokenModule tokens;
@@ -231,6 +234,11 @@ public final class ControllerAssembly {
             network.openChannel(switchThread, RULE_MOVE_TOPIC),
             config.id(),
             southbound::moveForeignRules);
+    discovery =
+        southbound.createLinkDiscovery(
+            network.openChannel(switchThread, DISCOVERY_TOPIC),
+            health,
+            environment.createSecureRandom());
     policy =
         new PolicyRunner(
             config,
@@ -341,7 +349,8 @@ public final class ControllerAssembly {
     return List.of(
         new ReservationGrpcService(
             stateThread, reservations, reservationFeed, encoder, backgroundPool),
-        new InventoryGrpcService(stateThread, reservations, view.getLinkStates(), backgroundPool),
+        new InventoryGrpcService(
+            stateThread, reservations, view.getLinkStates(), discovery, backgroundPool),
         new OwnershipGrpcService(
             stateThread,
             countingLog,

@@ -55,6 +55,7 @@ final class StatusMetrics {
           Map.entry("switches_reconciled_here", ClusterStatus::getReconciledSwitchCount),
           Map.entry("links", ClusterStatus::getLinkCount),
           Map.entry("links_fresh", ClusterStatus::getFreshLinkCount),
+          Map.entry("links_pending", ClusterStatus::getPendingLinkCount),
           Map.entry("reservations", ClusterStatus::getReservationCount),
           Map.entry("reservations_down", ClusterStatus::getDownReservationCount),
           Map.entry("reservations_pending", ClusterStatus::getPendingReservationCount),

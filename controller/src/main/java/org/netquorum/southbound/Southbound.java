@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.consensus.ReplicatedLog;
@@ -35,8 +36,10 @@ import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.VisibilityTracker;
+import org.netquorum.southbound.discovery.LinkDiscovery;
 import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
+import org.netquorum.southbound.probe.LinkProbes;
 import org.netquorum.southbound.rules.EarlyRuleFeed;
 import org.netquorum.southbound.rules.RuleFeed;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
@@ -57,6 +60,7 @@ public final class Southbound {
   private final SessionRegistry sessions;
   private final RuleFeed feed;
   private final HopExchange hopExchange;
+  private final LinkProbes linkProbes;
   private final ReplicatedLog log;
 
   /** {@code hopChannel} must be bound to the thread of {@code switchScheduler}. */
@@ -86,6 +90,7 @@ public final class Southbound {
     Executor toStateThread = new ThreadHandoff(switchScheduler, logScheduler);
     Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
     hopExchange = new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId(), health);
+    linkProbes = new LinkProbes(switchScheduler, reservations::getInventory, observer);
     SwitchContext context =
         new SwitchContext(
             switchScheduler,
@@ -114,7 +119,8 @@ public final class Southbound {
                     () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             observer,
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
-            new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount));
+            new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount),
+            linkProbes);
     ownedSwitches = new OwnedSwitches(context, publishedConditions);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);
     SwitchSelection owned = new SwitchSelection();
@@ -137,6 +143,7 @@ public final class Southbound {
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */
   public void start() {
     switchScheduler.execute(() -> {
+      linkProbes.start();
       ownedSwitches.start();
       sessions.start();
     });
@@ -150,6 +157,20 @@ public final class Southbound {
           });
       logScheduler.repeat(TimeUnit.SECONDS.toNanos(1), this::checkReadiness);
     });
+  }
+
+  /** {@code channel} must be bound to the switch thread. Called once. */
+  public LinkDiscovery createLinkDiscovery(
+      PeerChannel channel, PeerHealth health, RandomGenerator secureRandom) {
+    return new LinkDiscovery(
+        log.getLocalId(),
+        log::getMembers,
+        switchScheduler,
+        channel,
+        health,
+        secureRandom,
+        linkProbes,
+        sessions::listDiscoverySwitches);
   }
 
   private void checkReadiness() {

@@ -17,6 +17,7 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.VisibilityTracker;
+import org.netquorum.southbound.probe.LinkProbes;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
@@ -42,7 +43,8 @@ public record SwitchContext(
     LostLabelListener lostLabelListener,
     SwitchObserver observer,
     DuplicateDetector duplicates,
-    SurplusRuleLimiter surplusRules) {
+    SurplusRuleLimiter surplusRules,
+    LinkProbes linkProbes) {
   /** The learned limits in the replicated state. */
   public interface LearnedLimits {
     int get(int switchIndex, TableKind kind);

@@ -156,6 +156,11 @@ public final class NetworkView implements WeakQuorums {
     return table.getFreshLinkCount();
   }
 
+  /** Returns the number of fresh links that await the return of a probe. */
+  public int getPendingLinkCount() {
+    return table.getPendingLinkCount();
+  }
+
   @Override
   public double getAgeMillis() {
     return table.getAgeNanos() / 1e6;

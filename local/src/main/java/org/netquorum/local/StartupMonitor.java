@@ -42,7 +42,8 @@ final class StartupMonitor {
 
   /**
    * Waits until all members are ready, have together reconciled {@code switchCount} switches, and
-   * each have {@code linkCount} fresh links. Fails when one of {@code processIds} exits.
+   * each have {@code linkCount} fresh links that await no probe. Fails when one of {@code
+   * processIds} exits.
    */
   void awaitReadiness(List<String> processIds, int switchCount, int linkCount) throws IOException {
     long bestScore = -1;
@@ -59,7 +60,10 @@ final class StartupMonitor {
       int reconciledCount =
           statuses.stream().mapToInt(ClusterStatus::getReconciledSwitchCount).sum();
       int freshCount =
-          statuses.stream().mapToInt(ClusterStatus::getFreshLinkCount).min().orElseThrow();
+          statuses.stream()
+              .mapToInt(status -> status.getFreshLinkCount() - status.getPendingLinkCount())
+              .min()
+              .orElseThrow();
       if (readyCount == statuses.size()
           && reconciledCount >= switchCount
           && freshCount >= linkCount) {
@@ -69,7 +73,7 @@ final class StartupMonitor {
           "%d of %d controllers ready".formatted(readyCount, statuses.size())
               + (switchCount == 0
                   ? ""
-                  : ", %d of %d switches reconciled, %d of %d links fresh"
+                  : ", %d of %d switches reconciled, %d of %d links fresh and probed"
                       .formatted(reconciledCount, switchCount, freshCount, linkCount));
       long nowNanos = System.nanoTime();
       if (readyCount + reconciledCount + freshCount > bestScore) {

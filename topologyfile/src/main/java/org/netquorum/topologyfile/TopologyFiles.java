@@ -90,7 +90,7 @@ public final class TopologyFiles {
         json.writeStringField("id", node.getId());
         json.writeFieldName("dpid");
         json.writeNumber(Long.toUnsignedString(node.getDpid()));
-        json.writeStringField("region", node.getRegion());
+        writeIfPresent(json, "region", node.getRegion().isEmpty() ? null : node.getRegion());
         writeIfPresent(json, "role", content.roles().get(node.getId()));
         writeIfPresent(json, "label", content.labels().get(node.getId()));
         InventoryAttributes.writeNode(node, json);
@@ -104,8 +104,12 @@ public final class TopologyFiles {
         json.writeStringField("target", link.getTarget());
         json.writeNumberField("source_port", Integer.toUnsignedLong(link.getSourcePort()));
         json.writeNumberField("target_port", Integer.toUnsignedLong(link.getTargetPort()));
-        json.writeNumberField("capacity_mbps", link.getCapacityMbps());
-        json.writeNumberField("delay_us", link.getDelayUs());
+        if (link.hasCapacityMbps()) {
+          json.writeNumberField("capacity_mbps", link.getCapacityMbps());
+        }
+        if (link.hasDelayUs()) {
+          json.writeNumberField("delay_us", link.getDelayUs());
+        }
         InventoryAttributes.writeLink(link, json);
         json.writeEndObject();
       }

@@ -42,6 +42,10 @@ record HttpRoute(
               "/v1/reservations",
               ReservationServiceGrpc.getListReservationsMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
+          create(
+              HttpMethod.GET,
+              "/v1/discovered-links",
+              InventoryServiceGrpc.getDiscoverLinksMethod()),
           create(HttpMethod.DELETE, "/v1/links", InventoryServiceGrpc.getRemoveLinkMethod()),
           create(
               HttpMethod.DELETE, "/v1/switches/{id}", InventoryServiceGrpc.getRemoveSwitchMethod()),

@@ -8,6 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.netquorum.api.DiscoverLinksRequest;
+import org.netquorum.api.DiscoveredLinks;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
@@ -31,6 +33,7 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WriteFence;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
+import org.netquorum.southbound.discovery.LinkDiscovery;
 
 /** The API of the inventory and its bookings. Large replies are built off the state thread. */
 public final class InventoryGrpcService extends InventoryServiceGrpc.InventoryServiceImplBase {
@@ -40,16 +43,19 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private final Scheduler stateThread;
   private final ReservationManager manager;
   private final LinkStateTable linkStates;
+  private final LinkDiscovery discovery;
   private final Executor backgroundPool;
 
   public InventoryGrpcService(
       Scheduler stateThread,
       ReservationManager manager,
       LinkStateTable linkStates,
+      LinkDiscovery discovery,
       Executor backgroundPool) {
     this.stateThread = stateThread;
     this.manager = manager;
     this.linkStates = linkStates;
+    this.discovery = discovery;
     this.backgroundPool = backgroundPool;
   }
 
@@ -102,6 +108,19 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
                         readBookings(LinkBookings::getInventory)
                             .thenApplyAsync(
                                 InventoryGrpcService::encodeInventory, backgroundPool)));
+  }
+
+  @Override
+  public void discoverLinks(
+      DiscoverLinksRequest request, StreamObserver<DiscoveredLinks> observer) {
+    Replies.reply(
+        observer,
+        () ->
+            discovery
+                .discoverLinks()
+                .thenCompose(findings ->
+                    readBookings(LinkBookings::getInventory)
+                        .thenApplyAsync(findings::compareWith, backgroundPool)));
   }
 
   @Override

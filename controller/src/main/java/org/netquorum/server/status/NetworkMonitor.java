@@ -144,7 +144,7 @@ public final class NetworkMonitor {
   private boolean hasFault(Inventory inventory, NetworkFault fault, int index) {
     return switch (fault) {
       case LINK_DOWN -> links.getState(index) == LinkState.DOWN;
-      case LINK_SUSPECT -> links.getState(index) == LinkState.SUSPECT;
+      case LINK_SUSPECT -> links.getReportedState(index) == LinkState.SUSPECT;
       case PORT_TOO_SLOW -> isPortTooSlow(inventory, index) || isPortTooSlow(inventory, index ^ 1);
       case SWITCH_UNREACHABLE -> getSwitchState(index) == SwitchState.UNREACHABLE;
       case SWITCH_STALE -> getSwitchState(index) == SwitchState.STALE;

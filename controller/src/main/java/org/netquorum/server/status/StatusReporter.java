@@ -94,6 +94,7 @@ public final class StatusReporter {
             .setOwnedSwitchCount(inventory.getPresentSwitchCount() - ownedCounts[0])
             .setReconciledSwitchCount(southbound.getReconciledSwitchCount())
             .setFreshLinkCount(view.getFreshLinkCount())
+            .setPendingLinkCount(view.getPendingLinkCount())
             .setDownLinkCount(scan.getCount(NetworkFault.LINK_DOWN))
             .setUnreachableSwitchCount(scan.getCount(NetworkFault.SWITCH_UNREACHABLE))
             .setReservationCount(counts.total())

@@ -44,8 +44,12 @@ public sealed interface ControllerMessage {
   /** Adds or modifies the marker group, which no rule uses. It has {@code marker} empty buckets. */
   record WriteMarker(long marker, boolean addsGroup) implements ControllerMessage {}
 
-  /** Sends {@code frame} through {@code port}, past the tables. */
-  record PacketOut(int port, byte[] frame) implements ControllerMessage {}
+  /** Sends {@code frame} through {@code port}, past the tables. Queue 0 is the default queue. */
+  record PacketOut(int port, int queueId, byte[] frame) implements ControllerMessage {
+    public PacketOut(int port, byte[] frame) {
+      this(port, 0, frame);
+    }
+  }
 
   /** A message that changes the tables of the switch. */
   sealed interface Command extends ControllerMessage {}

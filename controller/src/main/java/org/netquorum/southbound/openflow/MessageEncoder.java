@@ -200,8 +200,12 @@ public final class MessageEncoder {
   }
 
   private static int writePacketOut(ControllerMessage.PacketOut packet, ByteBuf output) {
-    // buffer_id, in_port, and the length of the one action.
-    output.writeInt(ANY).writeInt(Action.Output.CONTROLLER).writeShort(16).writeZero(6);
+    // buffer_id, in_port, and the length of the actions.
+    output.writeInt(ANY).writeInt(Action.Output.CONTROLLER);
+    output.writeShort(packet.queueId() == 0 ? 16 : 24).writeZero(6);
+    if (packet.queueId() != 0) {
+      InstructionCodec.writeAction(new Action.SetQueue(packet.queueId()), output);
+    }
     InstructionCodec.writeAction(new Action.Output(packet.port()), output);
     output.writeBytes(packet.frame());
     return WireFormat.PACKET_OUT;

@@ -34,6 +34,9 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   /** The MPLS drop rule and the handoff rule. */
   public static final int STATIC_RULE_COUNT = 2;
 
+  /** The queue of reserved packets and probes on a link. */
+  public static final int RESERVED_QUEUE = 1;
+
   public static final int PROBE_PRIORITY = 60_000;
   public static final int LABEL_PRIORITY = 40_000;
   public static final int MPLS_ENTRY_PRIORITY = 39_950;
@@ -53,7 +56,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   private static final Action PUSH_LABEL = new Action.PushMpls(ETH_TYPE_MPLS);
   private static final Action POP_LABEL = new Action.PopMpls(ETH_TYPE_IPV4);
-  private static final Action SET_RESERVED_QUEUE = new Action.SetQueue(1);
+  private static final Action SET_RESERVED_QUEUE = new Action.SetQueue(RESERVED_QUEUE);
 
   /**
    * A switch whose {@code tableCount} excludes {@code handoffTable} hands off to its last table.

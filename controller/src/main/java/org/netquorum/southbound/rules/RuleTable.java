@@ -3,6 +3,7 @@ package org.netquorum.southbound.rules;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -54,6 +55,7 @@ public final class RuleTable {
   /** The inputs of the static rules. */
   private List<FlowRule> listedRules = List.of();
 
+  private List<FlowRule> temporaryRules = List.of();
   private long graphRevision;
 
   public RuleTable(int switchIndex, SwitchContext context) {
@@ -151,8 +153,18 @@ public final class RuleTable {
   private List<FixedEntry> updateStaticRules() {
     Inventory inventory = context.inventory().get();
     graphRevision = inventory.getGraphRevision();
-    return getStaticRules()
-        .setRules(StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
+    List<FlowRule> rules =
+        new ArrayList<>(StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
+    rules.addAll(temporaryRules);
+    return getStaticRules().setRules(rules);
+  }
+
+  /** Keeps {@code rules} on the switch like static rules, until the next call. */
+  public void setTemporaryRules(List<FlowRule> rules) {
+    temporaryRules = rules;
+    if (attachment != null) {
+      updateStaticRules().forEach(this::enqueue);
+    }
   }
 
   /**

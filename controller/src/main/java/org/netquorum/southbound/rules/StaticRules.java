@@ -1,10 +1,15 @@
 package org.netquorum.southbound.rules;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.southbound.foreign.ForeignRules;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.probe.ProbeRules;
 
 /** Derives the rules that a switch needs whatever its reservations. */
 public final class StaticRules {
@@ -18,6 +23,17 @@ public final class StaticRules {
     if (isRemoved && foreign.listHandoffTable().isEmpty()) {
       return List.of();
     }
-    return foreign.createTableRules();
+    List<FlowRule> rules = new ArrayList<>(foreign.createTableRules());
+    if (!isRemoved) {
+      Set<FlowKey> foreignKeys =
+          listedRules.stream()
+              .filter(rule -> !rule.isOwn())
+              .map(FlowRule::getKey)
+              .collect(Collectors.toSet());
+      ProbeRules.compute(pipeline, inventory, switchIndex).stream()
+          .filter(rule -> !foreignKeys.contains(rule.getKey()))
+          .forEach(rules::add);
+    }
+    return rules;
   }
 }

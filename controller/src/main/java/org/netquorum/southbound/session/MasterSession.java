@@ -1,11 +1,13 @@
 package org.netquorum.southbound.session;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.consensus.ReplicatedLog.ReadCallback;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
@@ -14,6 +16,7 @@ import org.netquorum.southbound.confirmation.TimedFlowCache;
 import org.netquorum.southbound.foreign.RuleMove;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
@@ -68,6 +71,9 @@ final class MasterSession {
 
   /** Increases with each state change, which invalidates earlier callbacks and timers. */
   private int transitionCount;
+
+  /** Of the inventory whose links {@link #prepareProbes} has seen. */
+  private long graphRevision;
 
   private boolean wasFenced;
   private boolean hasDeletedSurplusRules;
@@ -180,7 +186,9 @@ final class MasterSession {
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
     if (writer != null && reconciler != null) {
       commandCount = writer.getInFlightCount();
-      owned.getRules().checkGraphRevision();
+      if (graphRevision != context.inventory().get().getGraphRevision()) {
+        prepareProbes();
+      }
       reconciler.tick(nowNanos, elapsedTicks);
     }
     if (ruleMove != null) {
@@ -344,10 +352,26 @@ final class MasterSession {
       reconciler = new Reconciler(owned, writer, this::readTables);
       owned.getRules().attach(reconciler, actual, session.getPipeline(), flowCache);
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
+      prepareProbes();
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
       ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
       foreignAudit.onAttached(actual.listStaticRuleInputs());
     }
+  }
+
+  /** Gives the inventory's links their static rules, and then lets both of their ends probe. */
+  private void prepareProbes() {
+    Inventory inventory = context.inventory().get();
+    graphRevision = inventory.getGraphRevision();
+    int[] links = inventory.getOutgoingLinks(owned.getIndex());
+    monitor.updateLinks();
+    owned.getRules().runAfterStaticRules(bindToState(() -> monitor.onStaticRulesConfirmed(links)));
+  }
+
+  /** {@code onHeld} runs once the switch holds {@code rules}, unless it is listed again first. */
+  void setTemporaryRules(List<FlowRule> rules, Runnable onHeld) {
+    owned.getRules().setTemporaryRules(rules);
+    owned.getRules().runAfterStaticRules(onHeld);
   }
 
   private void onSurplusRulesDeleted() {

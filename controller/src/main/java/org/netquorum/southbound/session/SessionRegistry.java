@@ -13,6 +13,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.discovery.DiscoverySwitch;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,6 +60,24 @@ public final class SessionRegistry {
   /** Callable from any thread. */
   public List<String> describeUnknownSwitches() {
     return unknownDescriptions;
+  }
+
+  /** Returns the switches that this controller has fenced, and those that the inventory lacks. */
+  public List<DiscoverySwitch> listDiscoverySwitches() {
+    Inventory inventory = context.inventory().get();
+    List<DiscoverySwitch> switches = new ArrayList<>();
+    sessionsByDpid
+        .long2ObjectEntrySet()
+        .fastForEach(entry -> {
+          SwitchSession session = entry.getValue().getFirst();
+          MasterSession master = session.getMaster();
+          long dpid = entry.getLongKey();
+          int switchIndex = inventory.findSwitchByDpid(dpid);
+          if (master == null ? switchIndex < 0 && caughtUp : master.isMaster()) {
+            switches.add(new DiscoveryConnection(session, dpid, switchIndex));
+          }
+        });
+    return switches;
   }
 
   private List<SwitchSession> getSessions(int switchIndex) {

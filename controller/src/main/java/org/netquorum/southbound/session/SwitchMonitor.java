@@ -15,11 +15,14 @@ import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 import org.netquorum.southbound.openflow.SwitchMessage.Signal;
+import org.netquorum.southbound.probe.SwitchProber;
 
 /**
  * Probes an owned switch, and reports its liveness, ports and counters to the observer.
@@ -27,7 +30,7 @@ import org.netquorum.southbound.openflow.SwitchMessage.Signal;
  * <p>Silence is counted in ticks, not in elapsed time, so a pause of this process counts as one
  * tick, and the replies that arrived meanwhile are read before any timeout.
  */
-public final class SwitchMonitor {
+public final class SwitchMonitor implements SwitchProber.Connection {
   private static final int PROBE_PERIOD_TICKS = 8;
 
   /** Half a tick short of 120 ms, so that timer jitter does not add a tick to it. */
@@ -64,6 +67,7 @@ public final class SwitchMonitor {
   private final OwnedSwitch owned;
   private final int switchIndex;
   private final SwitchSession session;
+  private final SwitchProber prober;
   private final Map<Integer, Port> portsByNumber = new HashMap<>();
 
   /** The send times of the unanswered echo requests. */
@@ -111,6 +115,7 @@ public final class SwitchMonitor {
     this.session = session;
     observer = context.observer();
     switchIndex = owned.getIndex();
+    prober = new SwitchProber(context.linkProbes(), switchIndex, owned.getEpoch(), this);
     // Switches acquired together are probed in different ticks.
     int phase = HashCommon.mix(switchIndex) & (PROBE_PERIOD_TICKS - 1);
     nextProbeNanos = context.scheduler().getNanos() + phase * OwnedSwitches.TICK_NANOS;
@@ -139,6 +144,50 @@ public final class SwitchMonitor {
     portsXid = SwitchSession.NO_XID;
     checkedInventory = null;
     owned.clearCondition(SwitchCondition.MISSING_PORTS);
+    prober.stop();
+  }
+
+  /** The switch holds the static rules of the directed {@code links} that leave it. */
+  void onStaticRulesConfirmed(int[] links) {
+    prober.setPreparedLinks(links);
+    updateLinks();
+  }
+
+  void updateLinks() {
+    if (reporting) {
+      prober.updateLinks();
+    }
+  }
+
+  @Override
+  public boolean isMaster() {
+    MasterSession master = session.getMaster();
+    return master != null && master.isMaster();
+  }
+
+  @Override
+  public boolean hasCarrier(int portNumber) {
+    Port port = portsByNumber.get(portNumber);
+    return port != null && isUsable(port);
+  }
+
+  @Override
+  public boolean hasAnsweredSince(long requestNanos) {
+    return lastVerifiedNanos - requestNanos >= 0;
+  }
+
+  @Override
+  public void sendFrame(int port, byte[] frame) {
+    session.sendNow(new ControllerMessage.PacketOut(port, Pipeline.RESERVED_QUEUE, frame));
+  }
+
+  @Override
+  public void setMiscabling(@Nullable String detail) {
+    if (detail == null) {
+      owned.clearCondition(SwitchCondition.MISCABLED_PORTS);
+    } else {
+      owned.raiseCondition(SwitchCondition.MISCABLED_PORTS, detail);
+    }
   }
 
   boolean isReporting() {
@@ -195,6 +244,7 @@ public final class SwitchMonitor {
       reporting = false;
       portsXid = SwitchSession.NO_XID;
       observer.onUnreachable(switchIndex, owned.getEpoch());
+      prober.stop();
     }
     ticksUntilPortCheck -= elapsedTicks;
     if (reporting && ticksUntilPortCheck <= 0) {
@@ -214,6 +264,8 @@ public final class SwitchMonitor {
     }
     if (message instanceof SwitchMessage.PortStatus status) {
       onPortStatus(status);
+    } else if (message instanceof SwitchMessage.PacketIn packet) {
+      prober.onFrame(packet.inPort(), packet.data());
     } else if (xid == SwitchSession.NO_XID) {
       return;
     } else if (message == Signal.ECHO_REPLY && echoNanosByXid.containsKey(xid)) {
@@ -311,7 +363,7 @@ public final class SwitchMonitor {
       if (reporting) {
         portsByNumber.values().stream()
             .filter(other -> other.up() && !isUsable(other) && other.number() != port.number())
-            .forEach(other -> observer.onPortChanged(switchIndex, convertPort(other)));
+            .forEach(this::reportPort);
       }
     }
     if (!isMonitored(port)) {
@@ -327,8 +379,13 @@ public final class SwitchMonitor {
       checkedInventory = null;
     }
     if (reporting) {
-      observer.onPortChanged(switchIndex, convertPort(port));
+      reportPort(port);
     }
+  }
+
+  private void reportPort(Port port) {
+    prober.onPortChanged(port.number(), hasCarrier(port.number()));
+    observer.onPortChanged(switchIndex, convertPort(port));
   }
 
   private SwitchPort convertPort(Port port) {
@@ -360,6 +417,7 @@ public final class SwitchMonitor {
       checkedInventory = null;
       List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
       observer.onDescriptionRead(switchIndex, session.supportsNestedPrefixes());
+      prober.updateLinks();
       observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
     }
   }

@@ -54,6 +54,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private final SessionRegistry registry;
   private State state = State.AWAITING_HELLO;
   private @Nullable MasterSession master;
+  private @Nullable Consumer<SwitchMessage> discoveryListener;
   private Dialect dialect = Dialect.STANDARD;
   private boolean supportsNestedPrefixes;
   private int tableCount;
@@ -121,6 +122,19 @@ public final class SwitchSession implements SwitchConnection.Handler {
 
   Dialect getDialect() {
     return dialect;
+  }
+
+  @Nullable MasterSession getMaster() {
+    return master;
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  /** {@code listener} gets every message, before the master session does. */
+  void setDiscoveryListener(@Nullable Consumer<SwitchMessage> listener) {
+    discoveryListener = listener;
   }
 
   String getRemoteAddress() {
@@ -268,6 +282,9 @@ public final class SwitchSession implements SwitchConnection.Handler {
       return;
     }
     idleSeconds = 0;
+    if (discoveryListener != null) {
+      discoveryListener.accept(message);
+    }
     // The switch chooses the xid of an echo request.
     PendingRequest answered =
         message instanceof SwitchMessage.EchoRequest ? null : recordReply(xid, message);

@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ProbeResult;
@@ -122,7 +123,8 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
-  public void setProbeResults(IntFunction<ProbeResult> results) {
+  public void setProbeResults(IntFunction<ProbeResult> results, IntConsumer failureListener) {
+    table.setProbeFailureListener(failureListener);
     probeResults = results;
   }
 

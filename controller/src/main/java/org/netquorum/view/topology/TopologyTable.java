@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.inventory.Inventory;
@@ -119,6 +120,7 @@ public final class TopologyTable implements LinkStateTable {
   private final BitSet usedSlots = new BitSet();
   private volatile long oldestVerifiedNanos;
   private long portEventCount;
+  private IntConsumer probeFailureListener = _ -> {};
 
   public TopologyTable(ViewClock clock) {
     this.clock = clock;
@@ -126,9 +128,24 @@ public final class TopologyTable implements LinkStateTable {
     oldestVerifiedNanos = clock.getNanos();
   }
 
+  /** {@code listener} gets each directed link whose source reports lost or misdirected probes. */
+  public void setProbeFailureListener(IntConsumer listener) {
+    probeFailureListener = listener;
+  }
+
+  /**
+   * Loss at one end may only mean that the far switch has restarted and awaits its rules. It
+   * therefore moves paths, by the reported state, but justifies no refusal until both ends agree.
+   */
   @Override
   public LinkState getState(int directedLink) {
-    return PortFlags.getLinkState(getLinkFlags(directedLink));
+    int flags = getLinkFlags(directedLink);
+    if ((flags & PortFlags.SUSPECT) != 0
+        && (getFlags(ends, directedLink) & getFlags(ends, directedLink ^ 1) & PortFlags.SUSPECT)
+            == 0) {
+      flags = (flags & ~(PortFlags.SUSPECT | PortFlags.BLOCKED)) | PortFlags.UNVERIFIED;
+    }
+    return PortFlags.getLinkState(flags);
   }
 
   @Override
@@ -159,9 +176,14 @@ public final class TopologyTable implements LinkStateTable {
     int source = inventory.getSource(directedLink);
     Entry entry = findEntry(source);
     int position = Arrays.binarySearch(getLinks(source), directedLink);
-    return entry == null || position >= entry.probeCodes.length
-        ? ProbeResult.UNPREPARED
-        : ProbeResult.decode(entry.probeCodes[position]);
+    if (entry == null || position >= entry.probeCodes.length) {
+      return ProbeResult.UNPREPARED;
+    }
+    ProbeResult result = ProbeResult.decode(entry.probeCodes[position]);
+    // Nobody sees a carrier loss at an unreachable switch.
+    return entry.unreachable && result.state() == ProbeResult.State.VERIFIED
+        ? new ProbeResult(ProbeResult.State.PENDING, result.mtuBytes())
+        : result;
   }
 
   private int getReportedLinkFlags(int directedLink) {
@@ -210,6 +232,15 @@ public final class TopologyTable implements LinkStateTable {
       LinkStatus.State state = PortFlags.getViewState(flags);
       boolean isFresh = state == LinkStatus.State.UP || state == LinkStatus.State.DOWN;
       count += isFresh && !inventory.isLinkRemoved(link) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Any thread. */
+  public int getPendingLinkCount() {
+    int count = 0;
+    for (int link = 0; link < ends.length; link += 2) {
+      count += getState(link) == LinkState.UNVERIFIED && !inventory.isLinkRemoved(link) ? 1 : 0;
     }
     return count;
   }
@@ -488,6 +519,9 @@ public final class TopologyTable implements LinkStateTable {
       if ((end & ~previous & FAILURE_FLAGS) != 0) {
         recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
         failureCount.incrementAndGet();
+      }
+      if ((end & ~previous & (PortFlags.SUSPECT | PortFlags.MISCABLED)) != 0) {
+        probeFailureListener.accept(link);
       }
       changeCount.incrementAndGet();
     }

@@ -102,6 +102,7 @@ public final class Convergence {
           || status.getControllersCount() != operator.getMemberIds().size()
           || status.getPendingReservationCount() > 0
           || status.getFreshLinkCount() != dataPlane.getLinkCount()
+          || status.getPendingLinkCount() != 0
           || status.getDownLinkCount() > 0
           || !status.getProblemsList().stream().allMatch(problem -> problem.contains("DOWN"))) {
         return Optional.of("the status is " + status);

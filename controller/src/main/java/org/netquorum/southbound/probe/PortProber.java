@@ -1,0 +1,305 @@
+package org.netquorum.southbound.probe;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ProbeResult;
+import org.netquorum.model.ProbeResult.State;
+import org.netquorum.southbound.probe.ProbeScheduler.Priority;
+
+/**
+ * Probes one end of a link, in rounds. A round sends short probes until one returns, and then
+ * full-size ones. A carrier loss ends the round, so an earlier probe never verifies a new cable.
+ */
+final class PortProber extends ProbeScheduler.Task {
+  private static final long MILLISECOND_NANOS = 1_000_000;
+
+  /** The time after each attempt of a stage. A return counts until the stage ends. */
+  private static final List<Integer> TIMEOUTS_MILLIS = List.of(250, 250, 500, 1000, 1000);
+
+  private static final int MIN_PERIOD_MILLIS = 40_000;
+  private static final int MAX_PERIOD_MILLIS = 60_000;
+  private static final int FAULT_PERIOD_MILLIS = 2000;
+  private static final int MIN_POLL_MILLIS = 20;
+  private static final int MAX_POLL_MILLIS = 1000;
+
+  /** A port is flapping if it loses its carrier twice within this time. */
+  private static final long FLAP_INTERVAL_NANOS = 4000 * MILLISECOND_NANOS;
+
+  private enum Stage {
+    /** No probe is outstanding; the next step starts a round. */
+    IDLE,
+    VERIFYING,
+    MEASURING_MTU
+  }
+
+  private final LinkProbes probes;
+  private final SwitchProber parent;
+  private final int link;
+  private final int port;
+  private final PortStamp expectedStamp;
+  private ProbeResult result;
+
+  /** Where the cable leads while the state is {@code MISCABLED}, unless that state is inherited. */
+  private @Nullable PortStamp foundStamp;
+
+  private boolean areRulesConfirmed;
+  private boolean hasCarrier;
+  private boolean isUnverifiedSinceCarrierLoss;
+  private long flapDeadlineNanos = Long.MIN_VALUE;
+  private Priority priority = Priority.URGENT;
+
+  private Stage stage = Stage.IDLE;
+  private long nonce;
+  private int attemptCount;
+  private long timeoutNanos;
+  private int pollMillis = MIN_POLL_MILLIS;
+  private int returnedMtuBytes;
+
+  /** Whether the right switch has returned a probe of this round from a port without a link. */
+  private boolean returnedUnlinked;
+
+  /** Limits the probes that the far end can cause to one per step. */
+  private boolean mayAnswerRequest = true;
+
+  PortProber(LinkProbes probes, SwitchProber parent, Inventory inventory, int link) {
+    this.probes = probes;
+    this.parent = parent;
+    this.link = link;
+    port = inventory.getSourcePort(link);
+    expectedStamp = PortStamp.ofSource(inventory, link ^ 1);
+    result = probes.getResult(link);
+    isUnverifiedSinceCarrierLoss = result.state() == State.LOST_AFTER_CARRIER_LOSS;
+  }
+
+  int getLink() {
+    return link;
+  }
+
+  ProbeResult getResult() {
+    return result;
+  }
+
+  /** Returns null unless a probe of this prober has shown that the link is miscabled. */
+  @Nullable String describeMiscabling(Inventory inventory) {
+    return foundStamp == null
+        ? null
+        : "port %s leads to %s instead of %s"
+            .formatted(
+                Integer.toUnsignedString(port),
+                foundStamp.describe(inventory),
+                expectedStamp.describe(inventory));
+  }
+
+  /** The first call starts the prober. */
+  void setCarrier(boolean isUp) {
+    boolean wasUp = hasCarrier;
+    hasCarrier = isUp;
+    if (isUp && !wasUp) {
+      restartRound();
+    } else if (!isUp) {
+      stop();
+      isUnverifiedSinceCarrierLoss = true;
+      setState(result.state() == State.UNPREPARED ? State.UNPREPARED : State.PENDING, null);
+    }
+    if (wasUp && !isUp) {
+      long nowNanos = probes.scheduler.getNanos();
+      priority = nowNanos < flapDeadlineNanos ? Priority.FLAPPING : Priority.URGENT;
+      flapDeadlineNanos = nowNanos + FLAP_INTERVAL_NANOS;
+    }
+  }
+
+  /** The switch has confirmed the probe rules of this port. */
+  void onRulesConfirmed() {
+    if (areRulesConfirmed) {
+      return;
+    }
+    areRulesConfirmed = true;
+    if (result.state() == State.UNPREPARED) {
+      setState(State.PENDING, null);
+    }
+    if (result.state() != State.VERIFIED || (stage == Stage.VERIFYING && attemptCount > 1)) {
+      restartRound();
+    }
+  }
+
+  /** Checks the link from this end too, without waiting for the period. */
+  void onFarEndFailed() {
+    if (result.state() == State.VERIFIED && stage != Stage.VERIFYING) {
+      stage = Stage.IDLE;
+      scheduleStep(Priority.URGENT, 0);
+    }
+  }
+
+  void stop() {
+    stage = Stage.IDLE;
+    probes.scheduler.cancel(this);
+  }
+
+  private void restartRound() {
+    if (hasCarrier && result.state() != State.UNPREPARED) {
+      stage = Stage.IDLE;
+      pollMillis = MIN_POLL_MILLIS;
+      probes.scheduler.runSoon(this, priority);
+    }
+  }
+
+  @Override
+  void runStep() {
+    mayAnswerRequest = true;
+    if (!parent.isMaster() || (stage == Stage.IDLE && !isFarEndPrepared())) {
+      stage = Stage.IDLE;
+      scheduleStep(priority, pollMillis);
+      pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
+    } else if (stage == Stage.IDLE) {
+      startRound();
+    } else if (attemptCount < TIMEOUTS_MILLIS.size()) {
+      sendAttempt();
+    } else if (!parent.hasAnsweredSince(timeoutNanos)) {
+      // The probes or their returns may still be queued in the switch, the connection or here.
+      scheduleStep(Priority.BACKGROUND, TIMEOUTS_MILLIS.getFirst());
+    } else if (stage == Stage.MEASURING_MTU) {
+      finishMeasurement();
+    } else {
+      finishUnverifiedRound();
+    }
+  }
+
+  /**
+   * A switch without the rules, as after an upgrade, would drop the probe, or pass it on by the
+   * rules of another writer. Neither says anything about the cable.
+   */
+  private boolean isFarEndPrepared() {
+    return probes.getResult(link ^ 1).state() != State.UNPREPARED;
+  }
+
+  private void startRound() {
+    nonce = parent.createNonce();
+    stage = Stage.VERIFYING;
+    attemptCount = 0;
+    returnedMtuBytes = 0;
+    returnedUnlinked = false;
+    sendAttempt();
+  }
+
+  private void sendAttempt() {
+    int timeoutMillis = TIMEOUTS_MILLIS.get(attemptCount++);
+    timeoutNanos = probes.scheduler.getNanos() + timeoutMillis * MILLISECOND_NANOS;
+    scheduleStep(priority, timeoutMillis);
+    if (stage == Stage.VERIFYING) {
+      parent.sendProbe(port, nonce, 0);
+      return;
+    }
+    for (int mtuBytes : ProbeResult.MTUS_BYTES.subList(0, attemptCount == 1 ? 1 : 2)) {
+      if (mtuBytes > returnedMtuBytes) {
+        parent.sendProbe(port, nonce, mtuBytes);
+      }
+    }
+  }
+
+  void onFrame(ProbeFrame frame) {
+    if (frame.isRequest()) {
+      onRequest(new PortStamp(frame.senderDpid(), frame.senderPort()));
+    } else if (stage != Stage.IDLE && frame.nonce() == nonce && frame.senderPort() == port) {
+      onReturn(frame.getStamp(), frame.mtuBytes());
+    }
+  }
+
+  /** A probe of the far end is no evidence, but a reason to probe if it contradicts the result. */
+  private void onRequest(PortStamp sender) {
+    if (!mayAnswerRequest
+        || !hasCarrier
+        || result.state() == State.UNPREPARED
+        || !parent.isMaster()
+        || sender.equals(expectedStamp) == (result.state() == State.VERIFIED)
+        || (result.state() == State.MISCABLED && sender.equals(foundStamp))
+        || (stage == Stage.VERIFYING && attemptCount == 1)) {
+      return;
+    }
+    mayAnswerRequest = false;
+    if (stage == Stage.VERIFYING) {
+      parent.sendProbe(port, nonce, 0);
+    } else if (priority != Priority.FLAPPING) {
+      startRound();
+    }
+  }
+
+  private void onReturn(PortStamp stamp, int mtuBytes) {
+    if (!stamp.equals(expectedStamp)) {
+      // A restarted switch may have its rule for all ports before the rule of this port.
+      returnedUnlinked = stamp.equals(getUnlinkedStamp());
+      if (!returnedUnlinked) {
+        finishFaultyRound(State.MISCABLED, stamp);
+      }
+    } else if (stage == Stage.VERIFYING) {
+      isUnverifiedSinceCarrierLoss = false;
+      setState(State.VERIFIED, null);
+      stage = Stage.MEASURING_MTU;
+      attemptCount = 0;
+      // A flapping port mostly loses its carrier before this step.
+      scheduleStep(Priority.BACKGROUND, priority == Priority.FLAPPING ? MAX_POLL_MILLIS : 0);
+      priority = Priority.BACKGROUND;
+    } else if (ProbeResult.MTUS_BYTES.contains(mtuBytes)) {
+      returnedMtuBytes = Math.max(returnedMtuBytes, mtuBytes);
+      if (returnedMtuBytes == ProbeResult.MTUS_BYTES.getFirst()) {
+        finishMeasurement();
+      }
+    }
+  }
+
+  private PortStamp getUnlinkedStamp() {
+    return new PortStamp(expectedStamp.dpid(), PortStamp.UNLINKED_PORT);
+  }
+
+  private void finishMeasurement() {
+    setResult(new ProbeResult(result.state(), returnedMtuBytes));
+    int jitterMillis =
+        Math.floorMod(HashCommon.mix(nonce + link), MAX_PERIOD_MILLIS - MIN_PERIOD_MILLIS);
+    finishRound(MIN_PERIOD_MILLIS + jitterMillis);
+  }
+
+  private void finishUnverifiedRound() {
+    if (!areRulesConfirmed || !isFarEndPrepared()) {
+      finishRound(FAULT_PERIOD_MILLIS);
+    } else if (returnedUnlinked) {
+      finishFaultyRound(State.MISCABLED, getUnlinkedStamp());
+    } else if (result.state() == State.MISCABLED) {
+      finishRound(FAULT_PERIOD_MILLIS);
+    } else {
+      finishFaultyRound(
+          isUnverifiedSinceCarrierLoss ? State.LOST_AFTER_CARRIER_LOSS : State.LOST, null);
+    }
+  }
+
+  private void finishFaultyRound(State state, @Nullable PortStamp stamp) {
+    setState(state, stamp);
+    finishRound(FAULT_PERIOD_MILLIS);
+  }
+
+  private void finishRound(int pauseMillis) {
+    stage = Stage.IDLE;
+    priority = Priority.BACKGROUND;
+    scheduleStep(priority, pauseMillis);
+  }
+
+  private void scheduleStep(Priority stepPriority, int delayMillis) {
+    probes.scheduler.runAfter(this, stepPriority, delayMillis * MILLISECOND_NANOS);
+  }
+
+  private void setState(State state, @Nullable PortStamp stamp) {
+    setResult(new ProbeResult(state, result.mtuBytes()));
+    if (!Objects.equals(stamp, foundStamp)) {
+      foundStamp = stamp;
+      parent.reportMiscabling();
+    }
+  }
+
+  private void setResult(ProbeResult next) {
+    if (!next.equals(result)) {
+      result = ProbeResult.decode(next.getCode());
+      parent.onResultChanged();
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package org.netquorum.southbound.probe;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.EventQueue;
+import org.netquorum.model.ProbeResult;
+import org.netquorum.model.ProbeResult.State;
+import org.netquorum.model.SwitchObserver;
+import org.netquorum.runtime.Scheduler;
+
+/** Link {@code i} connects the ports {@code i + 1} of two switches; the first one is probed. */
+class SwitchProberTest implements SwitchProber.Connection, Scheduler {
+  private static final int LINK_COUNT = 2000;
+  private static final long FAR_DPID = 0xfedc_ba98_7654_3210L;
+
+  private final EventQueue events = new EventQueue();
+  private final Inventory inventory =
+      new Inventory(
+          1,
+          List.of(
+              new Inventory.Switch("a", 1, "west"), new Inventory.Switch("b", FAR_DPID, "west")),
+          IntStream.range(0, 2 * LINK_COUNT).map(link -> link % 2).toArray(),
+          IntStream.range(0, 2 * LINK_COUNT).map(link -> link / 2 + 1).toArray(),
+          new long[LINK_COUNT],
+          new int[LINK_COUNT]);
+  private final LinkProbes probes = new LinkProbes(this, () -> inventory, createObserver());
+  private final SwitchProber prober = new SwitchProber(probes, 0, 1, this);
+  private final List<ProbeFrame> sentFrames = new ArrayList<>();
+  private boolean returnsProbes = true;
+  private boolean answersRequests = true;
+
+  @BeforeEach
+  void verifyAllLinks() {
+    probes.start();
+    prober.setPreparedLinks(inventory.getOutgoingLinks(0));
+    prober.updateLinks();
+    events.runFor(1000);
+    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+    sentFrames.clear();
+  }
+
+  @Test
+  void idlePortSendsAShortAndAFullSizeProbeAboutOnceAMinute() {
+    events.runFor(600_000);
+
+    assertEquals(12, sentFrames.size() / 2.0 / LINK_COUNT, 1);
+    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+  }
+
+  @Test
+  void stormOf40000EventsPerSecondGets500ProbesPerSecond() {
+    for (int cycle = 0; cycle < 100; cycle++) {
+      if (cycle == 10) {
+        sentFrames.clear();
+      }
+      for (boolean isUp : List.of(false, true)) {
+        IntStream.rangeClosed(1, LINK_COUNT).forEach(port -> prober.onPortChanged(port, isUp));
+        events.runFor(50);
+      }
+    }
+
+    assertTrue(sentFrames.size() <= 9 * 500 + 10, sentFrames.size() + " probes in 9 s");
+    events.runFor(4100);
+    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+  }
+
+  @Test
+  void probeFromBeforeACarrierLossVerifiesNothing() {
+    returnsProbes = false;
+    prober.onPortChanged(1, false);
+    prober.onPortChanged(1, true);
+    ProbeFrame early = sentFrames.getLast();
+    prober.onPortChanged(1, false);
+    prober.onPortChanged(1, true);
+
+    returnProbe(early);
+    assertEquals(State.PENDING, probes.getResult(0).state());
+    returnProbe(sentFrames.getLast());
+    assertEquals(State.VERIFIED, probes.getResult(0).state());
+  }
+
+  @Test
+  void silentSwitchIsNoEvidenceOfLoss() {
+    returnsProbes = false;
+    answersRequests = false;
+    events.runFor(120_000);
+    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+
+    answersRequests = true;
+    events.runFor(1000);
+    assertEquals(LINK_COUNT, countLinks(State.LOST));
+  }
+
+  @Test
+  void stampKeepsAllBitsOfTheDpidInUnicastAddresses() {
+    PortStamp stamp = new PortStamp(-1, (1 << 22) - 1);
+
+    assertEquals(stamp, PortStamp.decode(stamp.getDestinationAddress(), stamp.getSourceAddress()));
+    assertEquals(
+        0, (stamp.getDestinationAddress() | stamp.getSourceAddress()) & ProbeFrame.MULTICAST_BIT);
+  }
+
+  private long countLinks(State state) {
+    return IntStream.of(inventory.getOutgoingLinks(0))
+        .filter(link -> probes.getResult(link).state() == state)
+        .count();
+  }
+
+  private void returnProbe(ProbeFrame request) {
+    PortStamp stamp = new PortStamp(FAR_DPID, request.senderPort());
+    prober.onFrame(
+        request.senderPort(),
+        new ProbeFrame(
+                stamp.getDestinationAddress(),
+                stamp.getSourceAddress(),
+                request.nonce(),
+                request.senderDpid(),
+                request.senderPort(),
+                request.mtuBytes())
+            .encode());
+  }
+
+  /** Its view has every port as prepared. */
+  private static SwitchObserver createObserver() {
+    return (SwitchObserver)
+        Proxy.newProxyInstance(
+            SwitchObserver.class.getClassLoader(),
+            new Class<?>[] {SwitchObserver.class},
+            (_, method, _) ->
+                method.getReturnType() == ProbeResult.class
+                    ? new ProbeResult(State.PENDING, 0)
+                    : null);
+  }
+
+  @Override
+  public void sendFrame(int port, byte[] frame) {
+    ProbeFrame request = ProbeFrame.parse(frame);
+    sentFrames.add(request);
+    if (returnsProbes) {
+      schedule(EventQueue.MILLISECOND, () -> returnProbe(request));
+    }
+  }
+
+  @Override
+  public boolean isMaster() {
+    return true;
+  }
+
+  @Override
+  public boolean hasCarrier(int port) {
+    return true;
+  }
+
+  @Override
+  public boolean hasAnsweredSince(long requestNanos) {
+    return answersRequests;
+  }
+
+  @Override
+  public void setMiscabling(String detail) {}
+
+  @Override
+  public long getNanos() {
+    return events.getNanos();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    events.schedule(delayNanos, task);
+  }
+}
