@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.southbound.openflow.SwitchMessage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -199,6 +200,40 @@ class DuplicateDpidTest {
       assertEquals(Map.of(), owner.conditions);
       second.close();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "1, false", "2, true", "2, false"})
+  void portThatComesAndGoesDuringTheComparisonIsNoDuplicate(int controllerId, boolean hasGroups) {
+    original.messageLoss = message -> !hasGroups && message == Request.GROUPS;
+    for (int periodMillis = 1; periodMillis <= 6; periodMillis++) {
+      FakeSwitch.Connection second = original.connect(fixture.getController(controllerId));
+      for (int millis = 0; millis < 1200; millis += 2 * periodMillis) {
+        original.setPortUp(20, true);
+        fixture.events.runFor(periodMillis);
+        original.upByPort.remove(20);
+        original.sendPortStatus(new SwitchMessage.Port(20, false));
+        fixture.events.runFor(periodMillis);
+      }
+      fixture.events.runFor(1000);
+      assertEquals(Map.of(), owner.conditions);
+      second.close();
+    }
+  }
+
+  @Test
+  void cloneWithoutGroupsIsDetectedOnceThePortsAreStable() {
+    clone.messageLoss = Request.GROUPS::equals;
+    clone.generation = original.generation;
+    clone.hardwareAddress = 2;
+    clone.upByPort.put(20, true);
+    clone.connect(owner);
+    for (int millis = 0; millis < 100; millis++) {
+      original.setPortUp(20, millis % 2 == 1);
+      fixture.events.runFor(1);
+    }
+    fixture.events.runFor(1100);
+    assertNeitherIsProgrammed(owner);
   }
 
   @Test

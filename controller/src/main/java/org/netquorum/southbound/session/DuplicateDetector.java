@@ -1,5 +1,7 @@
 package org.netquorum.southbound.session;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static org.netquorum.southbound.session.FingerprintReader.readFingerprint;
 
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
@@ -31,7 +33,7 @@ import org.netquorum.southbound.wire.IdentityCheck.Step;
  * addresses of its ports. The owner reads it on its own connection, then on the other one, and then
  * on its own again. If only the middle value differs, two switches are alive at the same time. A
  * switch that restarts or changes meanwhile gives no such result. A clone with an equal fingerprint
- * shows in the duration of a port, whose middle value does not lie between the other two.
+ * shows in the duration of a port, whose middle value does not lie between the other two. Ports can change and change back between two reads, so both findings need an interval in which the owner got no port status; otherwise the comparison is repeated.
  *
  * <p>A clone may answer every such read alike. The owner therefore first writes a new
  * <em>marker</em> through its own connection, and the other one must read that marker or a later
@@ -58,6 +60,10 @@ public final class DuplicateDetector {
   private final Int2ObjectOpenHashMap<Duplicate> duplicates = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<Fencing> lastFencings = new Int2ObjectOpenHashMap<>();
   private final ComparisonQueue queue = new ComparisonQueue(this::tryCompareStandby);
+
+  /** Repeated once a second. At once, the results of several connections would multiply. */
+  private final Set<ComparisonQueue.Key> inconclusiveKeys = new LinkedHashSet<>();
+
   private IntFunction<List<SwitchSession>> sessionsBySwitch = _ -> List.of();
   private IntConsumer duplicateListener = _ -> {};
   private final Int2IntOpenHashMap lastMarkers = new Int2IntOpenHashMap();
@@ -169,6 +175,8 @@ public final class DuplicateDetector {
 
   void onSecondElapsed() {
     queue.onSecondElapsed();
+    inconclusiveKeys.forEach(queue::requestComparison);
+    inconclusiveKeys.clear();
   }
 
   private boolean tryCompareStandby(ComparisonQueue.Key key) {
@@ -228,6 +236,7 @@ public final class DuplicateDetector {
     int marker = lastMarkers.get(switchIndex) % MAX_MARKER + 1;
     lastMarkers.put(switchIndex, marker);
     primary.writeMarker(marker);
+    int portEventCount = primary.getPortEventCount();
     readFingerprint(
         primary,
         fingerprint -> {
@@ -236,6 +245,7 @@ public final class DuplicateDetector {
                   .setStep(Step.COMPARE)
                   .setSwitchIndex(switchIndex)
                   .setFingerprint(fingerprint.hash())
+                  .setOwnerPortEventCount(portEventCount)
                   .setOwnerDuration(fingerprint.duration())
                   .setOwnerConnection(describeConnection(primary));
           fingerprint.marker().ifPresent(comparison::setOwnerMarker);
@@ -266,17 +276,20 @@ public final class DuplicateDetector {
     readFingerprint(
         primary,
         fingerprint -> {
+          boolean hasOtherValues =
+              check.getStep() == Step.MISMATCH
+                  || isOutOfOrder(
+                      check.getOwnerDuration(), check.getOtherDuration(), fingerprint.duration());
+          boolean hasPortEvents = primary.getPortEventCount() != check.getOwnerPortEventCount();
           boolean isDuplicate =
               fingerprint.hash() == check.getFingerprint()
                   && describeConnection(primary).equals(check.getOwnerConnection())
-                  && (check.getStep() == Step.MISMATCH
-                      || lacksMarker(check, fingerprint.marker())
-                      || isOutOfOrder(
-                          check.getOwnerDuration(),
-                          check.getOtherDuration(),
-                          fingerprint.duration()));
+                  && ((hasOtherValues && !hasPortEvents)
+                      || lacksMarker(check, fingerprint.marker()));
           if (isDuplicate) {
             recordDuplicate(check);
+          } else if (hasOtherValues && hasPortEvents) {
+            inconclusiveKeys.add(new ComparisonQueue.Key(check.getSwitchIndex(), peerId));
           } else if (check.getOtherMarker() != 0 && !check.getIsRepeat()) {
             // An earlier marker of a clone can equal one new marker, but not two.
             startComparison(

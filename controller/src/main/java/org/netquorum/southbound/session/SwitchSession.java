@@ -67,6 +67,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private int generationQueryXid;
   private int slaveRequestXid;
   private int idleSeconds;
+  private int portEventCount;
 
   SwitchSession(SwitchConnection connection, SessionRegistry registry) {
     this.connection = connection;
@@ -137,8 +138,17 @@ public final class SwitchSession implements SwitchConnection.Handler {
     discoveryListener = listener;
   }
 
+  /** Returns the number of port status messages so far. A standby gets none. */
+  int getPortEventCount() {
+    return portEventCount;
+  }
+
   String getRemoteAddress() {
     return connection.getRemoteAddress();
+  }
+
+  boolean isMaster() {
+    return master != null && master.isMaster();
   }
 
   /** Returns whether the switch has accepted this session as its master, even if demoted since. */
@@ -151,7 +161,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
    * succeeds in either order, whether or not the group exists.
    */
   void writeMarker(long marker) {
-    if (master != null && master.isMaster()) {
+    if (isMaster()) {
       send(new ControllerMessage.WriteMarker(marker, /* addsGroup= */ true));
       send(new ControllerMessage.WriteMarker(marker, /* addsGroup= */ false));
       send(Request.BARRIER);
@@ -284,6 +294,10 @@ public final class SwitchSession implements SwitchConnection.Handler {
     idleSeconds = 0;
     if (discoveryListener != null) {
       discoveryListener.accept(message);
+  }
+
+    if (message instanceof SwitchMessage.PortStatus) {
+      portEventCount++;
     }
     // The switch chooses the xid of an echo request.
     PendingRequest answered =
