@@ -42,6 +42,7 @@ final class StubServices {
 
   final List<Object> requests = new CopyOnWriteArrayList<>();
   volatile boolean hasQuorum = true;
+  volatile List<String> problems = List.of("unknown switch " + MARKUP);
   volatile int viewAgeMillis = 120;
 
   /** Returns the future whose completion releases the reply to a request. */
@@ -140,7 +141,7 @@ final class StubServices {
             .setReservationCount(RESERVATION_COUNT)
             .setViewAgeMs(viewAgeMillis)
             .setCaughtUp(true)
-            .addProblems("unknown switch " + MARKUP);
+            .addAllProblems(problems);
     for (int index = 0; index < 48; index++) {
       status.addControllers(
           ControllerStatus.newBuilder()
@@ -202,6 +203,14 @@ final class StubServices {
   private static Reservation createReservation(String id) {
     if (id.startsWith("missing")) {
       throw new NetquorumException(Reason.NOT_FOUND, "no reservation has the id " + id);
+    }
+    if (id.equals("down")) {
+      return Reservation.newBuilder()
+          .setId(id)
+          .setState(ReservationState.DOWN)
+          .setDownReason(Reservation.DownReason.NO_CAPACITY)
+          .setMaxDelayUs(500)
+          .build();
     }
     return Reservation.newBuilder()
         .setId(id)

@@ -191,6 +191,60 @@ class WebPageTest {
   }
 
   @Test
+  void headerIsGreenOnlyWithoutProblems() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("readiness", "ready, 1 problem");
+      assertEquals(1, countElements("#readiness.bad"));
+      services.problems = List.of();
+      while (countElements("#readiness.good") == 0) {
+        Thread.sleep(50);
+      }
+      assertEquals("ready", getText("#readiness"));
+    }
+  }
+
+  @Test
+  void onlyATableThatOmitsRowsSaysSo() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("reservations", "Showing the first 8 of 25,000.");
+      waitForText("links", "95.0%");
+      waitForText("quorums", "adaptive");
+      assertEquals(1, countElements(".row-note"));
+    }
+  }
+
+  @Test
+  void downReservationShowsItsReasonAndNoDelay() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("path", "via-r0");
+      showReservation("down");
+      waitForText("path", "DOWN");
+      assertEquals("DOWN (NO_CAPACITY)", getText("#path strong.bad"));
+      assertFalse(getText("#path").contains("delay 0"), getText("#path"));
+    }
+  }
+
+  @Test
+  void everySectionShowsTheAgeOfItsDataAfterTheControllerHasStopped() throws Exception {
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("path", "via-r0");
+      waitForText("links", "95.0%");
+      waitForText("quorums", "adaptive");
+      waitForText("readiness", "ready");
+    }
+    for (String id : List.of("status", "quorums", "links", "reservations", "path")) {
+      waitForText(id, "The controller that serves this page does not answer. No update since");
+      assertTrue(getText("#" + id + " .data-age").matches(" \\(the data is \\d+ s old\\)"));
+    }
+    assertEquals("no status", getText("#readiness"));
+    assertFalse(getText("main").contains("fetch"));
+  }
+
+  @Test
   void tabThatReturnsFromTheBackgroundShowsNoOldHealth() throws Exception {
     try (ApiServer server = services.startServer(null)) {
       browser.get("http://127.0.0.1:" + server.getPort());

@@ -7,5 +7,9 @@ public enum PortState {
   UP,
   DOWN,
   /** The switch has no port with this number. */
-  ABSENT
+  ABSENT;
+
+  public boolean isFailed() {
+    return this == DOWN || this == ABSENT;
+  }
 }

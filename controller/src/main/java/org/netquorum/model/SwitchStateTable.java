@@ -16,6 +16,12 @@ public interface SwitchStateTable {
   /** Returns the last reported speed, or 0 if there is none. */
   int getPortSpeedMbps(int switchIndex, int port);
 
+  /** Returns false for a port that reports no speed. */
+  default boolean isPortSlowerThan(int switchIndex, int port, long rateMbps) {
+    int speedMbps = getPortSpeedMbps(switchIndex, port);
+    return speedMbps > 0 && speedMbps < rateMbps;
+  }
+
   /**
    * Returns the last reported conditions with their detail texts, the most severe first. A stale
    * switch keeps its conditions.

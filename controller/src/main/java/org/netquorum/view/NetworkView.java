@@ -151,6 +151,11 @@ public final class NetworkView implements WeakQuorums {
     return switchTable;
   }
 
+  /** {@code listener} gets, on the switch thread, each switch whose ports or conditions change. */
+  public void setDetailListener(IntConsumer listener) {
+    switchTable.setDetailListener(listener);
+  }
+
   /** Returns the number of links that are neither stale nor unreachable. */
   public int getFreshLinkCount() {
     return table.getFreshLinkCount();

@@ -1,5 +1,5 @@
 // Polls the HTTP API of the controller that served this page. No response grows with the network.
-import { createElement, createStepChart, createTable, formatTime } from "./elements.js";
+import { createElement, createRowNote, createStepChart, createTable, formatTime } from "./elements.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 // Counted from the request, so one missed poll exceeds it.
@@ -14,11 +14,18 @@ const MAX_VIEW_AGE_MILLIS = 500;
 
 const ageSamples = [];
 let controllerCount = 1;
+let directedLinkCount = null;
 let selectedId = null;
 let acceptedToken = null;
 
 const getElement = (id) => document.getElementById(id);
 const formatNumber = (number) => number.toLocaleString("en-US");
+const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+
+// Replaces the browser's own text for a refused, cut or timed-out request, or a proxy's error page.
+function throwNoAnswer() {
+  throw new Error("The controller that serves this page does not answer");
+}
 
 // The form stays available until the controller has accepted the stored token.
 async function fetchJson(path, signal) {
@@ -31,7 +38,7 @@ async function fetchJson(path, signal) {
     response = await fetch(path, {
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS)]),
-    });
+    }).catch(throwNoAnswer);
   } finally {
     if (!signal.aborted) {
       const isRefused = response?.status === 401;
@@ -39,7 +46,7 @@ async function fetchJson(path, signal) {
       getElement("token-form").hidden = !isRefused && token === acceptedToken;
     }
   }
-  const body = await response.json();
+  const body = await response.json().catch(throwNoAnswer);
   signal.throwIfAborted();
   if (!response.ok) {
     throw new Error(`${body.reason}: ${body.message}`);
@@ -51,12 +58,13 @@ async function fetchJson(path, signal) {
 // ready. The status section can be a poll interval older than the reply, so it cannot decide that.
 async function fetchWithFaults(path, signal) {
   const [body, status] = await Promise.all([fetchJson(path, signal), fetchJson("v1/status", signal)]);
-  return [body, status.ready && status.view_age_ms < MAX_VIEW_AGE_MILLIS];
+  return [body, status.ready && status.view_age_ms < MAX_VIEW_AGE_MILLIS, status];
 }
 
-function createState({ state, faults }, areFaultsKnown) {
-  const label = faults.length > 0 ? `${state}, ${faults.length} ${faults.length === 1 ? "fault" : "faults"}`
-    : areFaultsKnown ? state : `${state}, faults unknown`;
+function createState({ state, faults, down_reason: downReason }, areFaultsKnown) {
+  const name = state === "DOWN" && !downReason.endsWith("UNSPECIFIED") ? `DOWN (${downReason})` : state;
+  const label = faults.length > 0 ? `${name}, ${formatCount(faults.length, "fault")}`
+    : areFaultsKnown ? name : `${name}, faults unknown`;
   const isGood = state === "INSTALLED" && areFaultsKnown;
   return createElement("strong", { class: state === "DOWN" || faults.length > 0 ? "bad" : isGood ? "good" : "" }, label);
 }
@@ -75,9 +83,9 @@ function createTotal(label, value, detail) {
 function createControllerRow(controller, leader) {
   const detail = !controller.alive ? "down"
     : !controller.confirmed ? "unconfirmed"
-    : formatNumber(controller.owned_switch_count);
+    : (controller.drained ? "drained, " : "") + formatNumber(controller.owned_switch_count);
   return createElement("div", {
-    class: `controller ${controller.alive && controller.confirmed ? "good" : "bad"}`,
+    class: `controller ${!controller.alive || !controller.confirmed ? "bad" : controller.drained ? "muted" : "good"}`,
     title: `${controller.api_url}, owns ${controller.owned_switch_count} switches, round trip ${controller.round_trip_ms.toFixed(1)} ms`,
   },
   createElement("span", {}, controller.id + (controller.id === leader ? " leader" : "")),
@@ -89,7 +97,10 @@ async function updateStatus(signal) {
   controllerCount = status.controllers.length;
   ageSamples.push([Date.now(), Number(status.view_age_ms)]);
   ageSamples.splice(0, ageSamples.length - MAX_AGE_SAMPLES);
-  setReadiness(status.ready ? "ready" : "not ready", status.ready);
+  directedLinkCount = 2 * status.link_count;
+  const problemCount = status.problems.length;
+  setReadiness((status.ready ? "ready" : "not ready") + (problemCount > 0 ? `, ${formatCount(problemCount, "problem")}` : ""),
+    status.ready && problemCount === 0);
   getElement("identity").textContent =
     `cluster ${status.cluster_id}, seen from ${status.controller}, term ${status.term}`;
   getElement("problems").replaceChildren(...status.problems.map((text) => createElement("li", {}, text)));
@@ -129,7 +140,8 @@ async function updateQuorums(signal) {
   }));
   getElement("quorum-history").replaceChildren(createTable(["Time", "Class", "W", "R", "Reason"],
     history.slice(-HISTORY_ROW_COUNT).reverse().map((quorum) =>
-      [formatTime(quorum.since_ms), quorum.class, quorum.write_quorum, quorum.read_quorum, quorum.reason])));
+      [formatTime(quorum.since_ms), quorum.class, quorum.write_quorum, quorum.read_quorum, quorum.reason])),
+    ...createRowNote("latest", HISTORY_ROW_COUNT, history.length, history.length <= HISTORY_ROW_COUNT));
 }
 
 async function updateLinks(signal) {
@@ -139,11 +151,12 @@ async function updateLinks(signal) {
       const share = (link.reserved_mbps + link.retiring_mbps) / Math.max(1, link.capacity_mbps);
       return [`${link.source}:${link.source_port}`, `${link.target}:${link.target_port}`, formatNumber(link.capacity_mbps),
         createElement("span", {}, createElement("meter", { value: share, high: 0.9, optimum: 0 }), `${(100 * share).toFixed(1)}%`)];
-    })));
+    })),
+    ...createRowNote("fullest", links.length, directedLinkCount, links.length < ROW_COUNT || links.length === directedLinkCount));
 }
 
 async function updateReservations(signal) {
-  const [{ reservations }, areFaultsKnown] = await fetchWithFaults(`v1/reservations?page_size=${ROW_COUNT}`, signal);
+  const [{ reservations, next_page_token: nextPageToken }, areFaultsKnown, status] = await fetchWithFaults(`v1/reservations?page_size=${ROW_COUNT}`, signal);
   const table = createTable(["Id", "State", "From", "To", "Mbit/s"], reservations.map((reservation) => [
     createElement("button", { value: reservation.id }, reservation.id), createState(reservation, areFaultsKnown),
     reservation.source, reservation.destination, formatNumber(reservation.bandwidth_mbps)]));
@@ -152,6 +165,8 @@ async function updateReservations(signal) {
   if (!table.isEqualNode(container.firstChild)) {
     container.replaceChildren(table);
   }
+  getElement("reservation-note").replaceChildren(
+    ...createRowNote("first", reservations.length, status.reservation_count, nextPageToken === ""));
   if (selectedId === null && reservations.length > 0 && document.activeElement !== getElement("reservation-id")) {
     selectReservation(reservations[0].id);
   }
@@ -166,11 +181,13 @@ async function updatePath(signal) {
     index === 0 ? "" : createElement("span", { class: "link", title: "output port, input port" },
       `${path[index - 1].out_port} \u2192 ${hop.in_port}`),
     createElement("span", { class: "switch" }, hop.switch)));
+  const maxDelay = `${formatNumber(reservation.max_delay_us)} \u00b5s`;
   getElement("path-drawing").replaceChildren(
     createElement("p", {},
       createState(reservation, areFaultsKnown),
       ` ${formatNumber(reservation.bandwidth_mbps)} Mbit/s from ${reservation.source} to ${reservation.destination},`,
-      ` delay ${formatNumber(reservation.delay_us)} \u00b5s of at most ${formatNumber(reservation.max_delay_us)} \u00b5s`),
+      reservation.state === "DOWN" ? ` without a path; its delay bound is ${maxDelay}`
+        : ` delay ${formatNumber(reservation.delay_us)} \u00b5s of at most ${maxDelay}`),
     ...reservation.faults.map((fault) => createElement("p", { class: "bad" },
       `${fault.reason} at ${fault.switch}${fault.port ? ` port ${fault.port}` : ""}`)),
     createElement("ol", { class: "hops" }, ...hops));
@@ -185,11 +202,15 @@ const polls = Object.fromEntries(Object.keys(SECTIONS).map((id) =>
 function markSection(id) {
   const { dataMillis, errorMessage } = polls[id];
   const isOld = dataMillis !== null && Math.abs(Date.now() - dataMillis) > MAX_DATA_AGE_MILLIS;
-  const message = errorMessage || (isOld ? `No update since ${formatTime(dataMillis)}` : "");
+  const hasOldData = dataMillis !== null && (isOld || errorMessage !== "");
+  const message = [errorMessage, hasOldData ? `No update since ${formatTime(dataMillis)}` : ""].filter(Boolean).join(". ");
   const error = getElement(id).querySelector(".error");
   if (error.textContent !== message) {
     error.textContent = message;
   }
+  // The age is outside the alert, which a screen reader would repeat every second.
+  getElement(id).querySelector(".data-age").textContent =
+    hasOldData ? ` (the data is ${Math.max(0, Math.floor((Date.now() - dataMillis) / 1000))} s old)` : "";
   getElement(id).classList.toggle("failed", message !== "");
   if (id === "status" && message !== "") {
     setReadiness("no status", false);

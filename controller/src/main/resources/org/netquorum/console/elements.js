@@ -23,6 +23,12 @@ export function createTable(headings, rows) {
   return createElement("table", {}, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
 }
 
+// Returns a note for a table that omits rows. A totalCount of null is unknown.
+export function createRowNote(description, rowCount, totalCount, isComplete) {
+  const total = totalCount > rowCount ? ` of ${totalCount.toLocaleString("en-US")}` : "";
+  return isComplete ? [] : [createElement("p", { class: "muted row-note" }, `Showing the ${description} ${rowCount}${total}.`)];
+}
+
 export function formatTime(epochMillis) {
   return new Date(epochMillis).toLocaleTimeString([], { hour12: false });
 }

@@ -11,7 +11,6 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
-import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.model.SwitchState;
@@ -93,8 +92,7 @@ final class FaultFinder {
   }
 
   private boolean isPortDown(int switchIndex, int port) {
-    PortState state = switchStates.getPortState(switchIndex, port);
-    return state == PortState.DOWN || state == PortState.ABSENT;
+    return switchStates.getPortState(switchIndex, port).isFailed();
   }
 
   private void checkLink(int link) {
@@ -114,8 +112,7 @@ final class FaultFinder {
   }
 
   private void checkPortSpeed(int switchIndex, int port, long reservedMbps) {
-    int speedMbps = switchStates.getPortSpeedMbps(switchIndex, port);
-    if (speedMbps > 0 && speedMbps < reservedMbps) {
+    if (switchStates.isPortSlowerThan(switchIndex, port, reservedMbps)) {
       addFault(Reason.PORT_TOO_SLOW, switchIndex, port);
     }
   }

@@ -1,5 +1,6 @@
 package org.netquorum.server.status;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -26,8 +27,6 @@ import org.netquorum.model.SwitchStateTable;
  * bounded number of them. Thread-safe.
  */
 public final class NetworkMonitor {
-  private static final int MAX_NAMES_PER_LINE = 10;
-
   /** These take most of the time of a full scan, and link events do not affect them. */
   private static final List<NetworkFault> DETAIL_FAULTS =
       List.of(NetworkFault.PORT_TOO_SLOW, NetworkFault.SWITCH_CONDITION);
@@ -171,21 +170,18 @@ public final class NetworkMonitor {
   }
 
   private boolean isPortTooSlow(Inventory inventory, int link) {
-    int speedMbps =
-        switches.getPortSpeedMbps(inventory.getSource(link), inventory.getSourcePort(link));
-    return speedMbps != 0 && speedMbps < inventory.getCapacityMbps(link);
+    return switches.isPortSlowerThan(
+        inventory.getSource(link), inventory.getSourcePort(link), inventory.getCapacityMbps(link));
   }
 
   /** Returns one line for each kind of fault in {@code current}. */
   List<String> describeProblems(Scan current) {
     return Arrays.stream(NetworkFault.values())
-        .filter(fault -> current.getCount(fault) > 0)
-        .map(fault ->
-            "%s: %d (%s)"
-                .formatted(
-                    fault.description,
-                    current.getCount(fault),
-                    listElements(current.inventory(), fault, current.getElements(fault))))
+        .flatMap(fault ->
+            ProblemText.describeElements(
+                fault.description,
+                current.getCount(fault),
+                streamNames(current.inventory(), fault, current.getElements(fault))))
         .toList();
   }
 
@@ -223,15 +219,16 @@ public final class NetworkMonitor {
   }
 
   private String describeElements(String prefix, Scan current, NetworkFault fault, BitSet indexes) {
-    return indexes.isEmpty() ? "" : prefix + listElements(current.inventory(), fault, indexes);
+    return indexes.isEmpty()
+        ? ""
+        : prefix
+            + ProblemText.joinNames(
+                indexes.cardinality(), streamNames(current.inventory(), fault, indexes));
   }
 
-  private String listElements(Inventory inventory, NetworkFault fault, BitSet indexes) {
-    int omittedCount = indexes.cardinality() - MAX_NAMES_PER_LINE;
+  private Stream<String> streamNames(Inventory inventory, NetworkFault fault, BitSet indexes) {
     return indexes.stream()
-        .limit(MAX_NAMES_PER_LINE)
-        .mapToObj(index -> formatName(inventory, fault, index) + formatDetails(fault, index))
-        .collect(joining(", ", "", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
+        .mapToObj(index -> formatName(inventory, fault, index) + formatDetails(fault, index));
   }
 
   private String formatDetails(NetworkFault fault, int index) {

@@ -32,6 +32,8 @@ public final class StatusReporter {
   private final NetworkView view;
   private final Southbound southbound;
   private final NetworkMonitor network;
+  private final AccessPortMonitor accessPorts;
+  private final PathMonitor paths;
   private final QuorumProblems quorum;
   private final StateLimit stateLimit;
   private final Readiness readiness;
@@ -65,6 +67,11 @@ public final class StatusReporter {
     this.stateLimit = stateLimit;
     startNanos = stateThread.getNanos();
     this.quorum = quorum;
+    accessPorts = new AccessPortMonitor(reservations, view.getSwitchStates());
+    paths = new PathMonitor(reservations);
+    reservations.addListener(accessPorts);
+    reservations.addListener(paths);
+    view.setDetailListener(accessPorts::markSwitchChanged);
   }
 
   public ClusterStatus getStatus() {
@@ -170,6 +177,7 @@ public final class StatusReporter {
         status.getSwitchCount() - status.getOwnedSwitchCount(),
         "switches without an owner, waiting for a connection");
     status.addAllProblems(network.describeProblems(scan));
+    status.addAllProblems(accessPorts.describeProblems()).addAllProblems(paths.describeProblems());
     addCount(
         status,
         status.getDownReservationCount(),

@@ -1,5 +1,6 @@
 package org.netquorum.view.topology;
 
+import java.util.function.IntConsumer;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
@@ -28,6 +29,8 @@ public final class SwitchTable implements SwitchStateTable {
 
   /** An increment of the topology's change counter publishes each change of an element. */
   private volatile @Nullable Entry[] entries = new Entry[0];
+
+  private volatile IntConsumer detailListener = _ -> {};
 
   public SwitchTable(TopologyTable topology) {
     this.topology = topology;
@@ -87,6 +90,10 @@ public final class SwitchTable implements SwitchStateTable {
     return detailChangeCount.get();
   }
 
+  public void setDetailListener(IntConsumer listener) {
+    detailListener = listener;
+  }
+
   public void applyDetails(int switchIndex, long epoch, SwitchDetails details) {
     Entry previous = getEntry(switchIndex);
     if (epoch < previous.epoch()) {
@@ -103,6 +110,7 @@ public final class SwitchTable implements SwitchStateTable {
     }
     detailChangeCount.incrementAndGet();
     topology.recordChange();
+    detailListener.accept(switchIndex);
   }
 
   private Entry getEntry(int switchIndex) {

@@ -1,0 +1,197 @@
+package org.netquorum.server.status;
+
+import org.netquorum.inventory.Inventory;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.SwitchPort;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.state.AccessPortBookings;
+import org.netquorum.reservation.state.ReservationStateMachine;
+
+/**
+ * Finds the faulty access ports that reservations use. A call checks only the ports whose switch or
+ * reservations have changed since the previous one. State thread only.
+ */
+final class AccessPortMonitor implements ReservationTable.Listener {
+  private final ReservationStateMachine reservations;
+  private final SwitchStateTable switches;
+
+  /** By switch and port: the number of reservation ends. */
+  private final Int2ObjectOpenHashMap<Int2IntOpenHashMap> useCounts = new Int2ObjectOpenHashMap<>();
+
+  /** Guarded by itself, since the switch thread adds to it. */
+  private final BitSet changedSwitches = new BitSet();
+
+  private LongSet changedPorts = new LongOpenHashSet();
+  private final LongSet downPorts = new LongRBTreeSet();
+  private final LongSet slowPorts = new LongRBTreeSet();
+  private final LongSet inPortsOnLinks = new LongRBTreeSet();
+  private Inventory inventory = Inventory.EMPTY;
+
+  AccessPortMonitor(ReservationStateMachine reservations, SwitchStateTable switches) {
+    this.reservations = reservations;
+    this.switches = switches;
+  }
+
+  /** Callable from any thread. */
+  void markSwitchChanged(int switchIndex) {
+    synchronized (changedSwitches) {
+      changedSwitches.set(switchIndex);
+    }
+  }
+
+  @Override
+  public void onRecordChanged(RecordChange change) {
+    EncodedRecord before = change.getBefore();
+    EncodedRecord after = change.getAfter();
+    if (before == null
+        || after == null
+        || before.getPhase() != after.getPhase()
+        || before.getBandwidthMbps() != after.getBandwidthMbps()) {
+      countRecord(after, 1);
+      countRecord(before, -1);
+    }
+  }
+
+  @Override
+  public void onInventoryChanged(Inventory next) {
+    if (!next.sharesGraph(inventory)) {
+      for (int link = 0; link < next.getDirectedLinkCount(); link++) {
+        if (link >= inventory.getDirectedLinkCount()
+            || next.isLinkRemoved(link) != inventory.isLinkRemoved(link)) {
+          markSwitchChanged(next.getSource(link));
+        }
+      }
+    }
+    inventory = next;
+  }
+
+  @Override
+  public void onSnapshotLoaded() {
+    inventory = reservations.getInventory();
+    useCounts.clear();
+    changedPorts.clear();
+    downPorts.clear();
+    slowPorts.clear();
+    inPortsOnLinks.clear();
+    for (int slot = 0; slot < reservations.getSlotLimit(); slot++) {
+      countRecord(reservations.getState().viewRecord(slot), 1);
+    }
+  }
+
+  List<String> describeProblems() {
+    BitSet switchIndexes;
+    synchronized (changedSwitches) {
+      switchIndexes = (BitSet) changedSwitches.clone();
+      changedSwitches.clear();
+    }
+    LongSet keys = changedPorts;
+    changedPorts = new LongOpenHashSet();
+    keys.forEach(this::checkPort);
+    switchIndexes.stream().forEach(this::checkSwitch);
+    return Stream.of(
+            describePorts("access ports of reservations that are down or absent", downPorts),
+            describePorts("access ports that are slower than their reservations", slowPorts),
+            describePorts("ports of links that reservations name as in_port", inPortsOnLinks))
+        .flatMap(lines -> lines)
+        .toList();
+  }
+
+  private Stream<String> describePorts(String description, LongSet keys) {
+    return ProblemText.describeElements(
+        description, keys.size(), keys.longStream().mapToObj(this::formatPort));
+  }
+
+  private void countRecord(@Nullable EncodedRecord record, int increment) {
+    if (record == null || record.getPhase() == ReservationRecord.Phase.RELEASED) {
+      return;
+    }
+    int inPort = record.hasMatch() ? record.getInPort() : 0;
+    int egressPort = record.hasMatch() ? record.getEgressPort() : 0;
+    if (inPort != 0) {
+      countUse(record.getSource(), inPort, increment);
+    }
+    countUse(
+        record.getDestination(), egressPort == 0 ? SwitchPort.LOCAL_NUMBER : egressPort, increment);
+  }
+
+  private void countUse(int switchIndex, int port, int increment) {
+    Int2IntOpenHashMap counts =
+        useCounts.computeIfAbsent(switchIndex, _ -> new Int2IntOpenHashMap(1));
+    long key = createKey(switchIndex, port);
+    if (counts.addTo(port, increment) + increment > 0) {
+      changedPorts.add(key);
+      return;
+    }
+    counts.remove(port);
+    changedPorts.remove(key);
+    downPorts.remove(key);
+    slowPorts.remove(key);
+    inPortsOnLinks.remove(key);
+  }
+
+  private void checkSwitch(int switchIndex) {
+    Int2IntOpenHashMap counts = useCounts.get(switchIndex);
+    if (counts != null && checkReachable(switchIndex)) {
+      counts.keySet().forEach(port -> checkPort(createKey(switchIndex, port)));
+    }
+  }
+
+  /** The ports of any other switch keep their last state, and are checked by a later call. */
+  private boolean checkReachable(int switchIndex) {
+    boolean isReachable = switches.getSwitchState(switchIndex) == SwitchState.REACHABLE;
+    if (!isReachable && !inventory.isSwitchRemoved(switchIndex)) {
+      markSwitchChanged(switchIndex);
+    }
+    return isReachable;
+  }
+
+  private void checkPort(long key) {
+    int switchIndex = (int) (key >>> 32);
+    int port = (int) key;
+    if (!checkReachable(switchIndex)) {
+      return;
+    }
+    AccessPortBookings bookings = reservations.getBookings().getAccessPorts();
+    long inboundMbps = bookings.getInboundMbps(switchIndex, port);
+    long reservedMbps = Math.max(inboundMbps, bookings.getOutboundMbps(switchIndex, port));
+    boolean isOnLink = inventory.findLink(switchIndex, port) >= 0;
+    // The state of a link's port is reported with its link.
+    boolean isDown = !isOnLink && switches.getPortState(switchIndex, port).isFailed();
+    setMembership(downPorts, key, isDown);
+    setMembership(
+        slowPorts, key, !isDown && switches.isPortSlowerThan(switchIndex, port, reservedMbps));
+    setMembership(inPortsOnLinks, key, isOnLink && inboundMbps > 0);
+  }
+
+  private static void setMembership(LongSet keys, long key, boolean isMember) {
+    if (isMember) {
+      keys.add(key);
+    } else {
+      keys.remove(key);
+    }
+  }
+
+  private static long createKey(int switchIndex, int port) {
+    return (long) switchIndex << 32 | Integer.toUnsignedLong(port);
+  }
+
+  private String formatPort(long key) {
+    int port = (int) key;
+    return inventory.getSwitch((int) (key >>> 32)).id()
+        + ":"
+        + (port == SwitchPort.LOCAL_NUMBER ? "LOCAL" : Integer.toUnsignedString(port));
+  }
+}
