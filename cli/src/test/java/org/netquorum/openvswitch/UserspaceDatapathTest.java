@@ -17,9 +17,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.LinkLoad;
+import org.netquorum.api.Match;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.ReservationState;
+import org.netquorum.api.Topology;
+import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.model.Member;
+import org.netquorum.openvswitch.Testbed.FrameStream;
 
 /** Runs the contract on the userspace datapath, and the tests that do not depend on a datapath. */
 class UserspaceDatapathTest extends DatapathContract {
@@ -60,6 +66,54 @@ class UserspaceDatapathTest extends DatapathContract {
       network.runOfctl(command.substring(command.indexOf(' ') + 1), command);
       waitUntil(network::listAllRules, rules -> rules.size() == ruleCount);
       assertDelivered("h2", createFrame());
+    }
+  }
+
+  /** Open vSwitch counts the cached flows of patch and tunnel ports only when it revalidates. */
+  @Test
+  void constantTrafficOnAPatchPortReadsAsItsRate() throws Exception {
+    int framesPerSecond = 500;
+    double expectedMbps = framesPerSecond * createFrame().length * 8 / 1e6;
+    network.addBridge("s1", "patched", 5);
+    changeNetwork(
+        "s1",
+        """
+        ovs-vsctl add-port s1 near -- set interface near type=patch options:peer=far ofport_request=5
+        ovs-vsctl add-port patched far -- set interface far type=patch options:peer=near ofport_request=1
+        """,
+        "ovs-vsctl del-port near -- del-br patched");
+    Topology.Builder topology = Topology.newBuilder();
+    topology.addNodesBuilder().setId("patched").setDpid(5).setRegion("west");
+    topology
+        .addLinksBuilder()
+        .setSource("s1")
+        .setSourcePort(5)
+        .setTarget("patched")
+        .setTargetPort(1)
+        .setCapacityMbps(100)
+        .setDelayUs(1);
+    client.loadTopology(topology.build());
+    try (FrameStream stream = testbed.startStream("h1", createFrame(), framesPerSecond)) {
+      waitUntil(client::getStatus, status -> status.getFreshLinkCount() == 5);
+      waitUntil(client::getStatus, status -> status.getProblemsCount() == 0);
+      client.reserve(
+          createRequest("patched", 20)
+              .setDestination("patched")
+              .setMatch(Match.newBuilder().setInPort(DiamondNetwork.H1_PORT))
+              .build());
+      ViewRequest request = ViewRequest.newBuilder().setSwitch("s1").setPort(5).build();
+      int endCount = stream.countFrames().sentCount() + 5 * framesPerSecond;
+      while (stream.countFrames().sentCount() < endCount) {
+        LinkLoad load =
+            client.getLoad(request).getLinksList().stream()
+                .filter(link -> link.getSource().equals("s1"))
+                .findFirst()
+                .orElseThrow();
+        assertEquals(expectedMbps, load.getLoadMbps(), expectedMbps / 4);
+      }
+    } finally {
+      client.removeSwitch(
+          RemoveSwitchRequest.newBuilder().setId("patched").setReleaseReservations(true).build());
     }
   }
 

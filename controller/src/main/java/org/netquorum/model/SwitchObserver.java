@@ -80,9 +80,7 @@ public interface SwitchObserver {
   /** This controller lost ownership. */
   void onReleased(int switchIndex);
 
-  /** {@code durationNanos} is how long the first port has existed, if the switch states that. */
-  void onPortStatistics(
-      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] transmittedBytes);
+  void onPortStatistics(int switchIndex, PortCounters counters);
 
   /**
    * Returns whether the load of the switch is being read, so its probes should request counters.

@@ -445,6 +445,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
                 new SwitchMessage.PortStatistics(
                     upByPort.keySet().stream().mapToInt(Integer::intValue).toArray(),
                     new long[upByPort.size()],
+                    new long[upByPort.size()],
                     0,
                     true));
         default -> passToTables(xid, request);

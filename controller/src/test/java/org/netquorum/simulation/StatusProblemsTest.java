@@ -1,8 +1,7 @@
 package org.netquorum.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.netquorum.reservation.state.RequestLimits;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,6 +16,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.reservation.state.RequestLimits;
 
 /** The status of every controller has a problem while a reservation has a fault. */
 class StatusProblemsTest {
@@ -44,7 +44,16 @@ class StatusProblemsTest {
     var limits = new ConsensusOptions.Limits(1000, 100, 2000, 16);
     deployment =
         new SimulatedDeployment(
-            new DeploymentSettings(3, 0, 1, 0, 100, limits, topology.build(), FlowCacheLag.DEFAULT, RequestLimits.DEFAULT),
+            new DeploymentSettings(
+                3,
+                0,
+                1,
+                0,
+                100,
+                limits,
+                topology.build(),
+                FlowCacheLag.DEFAULT,
+                RequestLimits.DEFAULT),
             new SplittableRandom(1));
     source = deployment.getDataPlane().getSwitches().getFirst();
     destination = deployment.getDataPlane().getSwitches().getLast();
@@ -142,7 +151,10 @@ class StatusProblemsTest {
         .startCall(
             1,
             InventoryServiceGrpc.getLoadTopologyMethod(),
-            Topology.newBuilder().addLinks(LINK.toBuilder().setDelayUs(delayMicros)).setForce(true).build())
+            Topology.newBuilder()
+                .addLinks(LINK.toBuilder().setDelayUs(delayMicros))
+                .setForce(true)
+                .build())
         .awaitResponse();
   }
 

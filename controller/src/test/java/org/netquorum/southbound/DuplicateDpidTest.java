@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.southbound.openflow.SwitchMessage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.SwitchMessage;
 
 /** A clone has the dpid and the ports of switch 0, which controller 1 owns. */
 class DuplicateDpidTest {

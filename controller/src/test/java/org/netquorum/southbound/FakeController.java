@@ -26,6 +26,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.PortCounters;
 import org.netquorum.model.PortState;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
@@ -501,9 +502,13 @@ public final class FakeController
   }
 
   @Override
-  public void onPortStatistics(
-      int switchIndex, long requestNanos, long durationNanos, int[] ports, long[] bytes) {
+  public void onPortStatistics(int switchIndex, PortCounters counters) {
     observations.add(
-        "statistics " + switchIndex + " " + Arrays.toString(ports) + " " + Arrays.toString(bytes));
+        "statistics "
+            + switchIndex
+            + " "
+            + Arrays.toString(counters.ports())
+            + " "
+            + Arrays.toString(counters.transmittedBytes()));
   }
 }

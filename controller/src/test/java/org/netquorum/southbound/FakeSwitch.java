@@ -462,17 +462,17 @@ public final class FakeSwitch implements SwitchTables.Device {
                         reply(
                             xid,
                             new SwitchMessage.PortStatistics(
-                                new int[] {1}, new long[] {100}, 0, true)));
+                                new int[] {1}, new long[] {100}, new long[1], 0, true)));
           } else if (!ignoresStatistics) {
             long durationNanos = controller.scheduler.getNanos() - portCreationNanos;
             reply(
                 xid,
                 new SwitchMessage.PortStatistics(
-                    new int[] {1}, new long[] {100}, durationNanos, false));
+                    new int[] {1}, new long[] {100}, new long[1], durationNanos, false));
             reply(
                 xid,
                 new SwitchMessage.PortStatistics(
-                    new int[] {2}, new long[] {200}, durationNanos, true));
+                    new int[] {2}, new long[] {200}, new long[1], durationNanos, true));
           }
         }
         case RULES -> {

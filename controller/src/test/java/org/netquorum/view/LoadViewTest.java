@@ -17,6 +17,7 @@ import org.netquorum.api.LinkLoad;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
+import org.netquorum.model.PortCounters;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.view.wire.ViewMessage;
@@ -62,8 +63,7 @@ class LoadViewTest {
         () -> {
           long bytes = network.getTrueNanos() / 1000 * SimulatedViews.MBPS_PER_INDEX / 8;
           oldOwner.onVerified(1, network.getNode(1).getNanos());
-          oldOwner.onPortStatistics(
-              1, network.getNode(1).getNanos(), 0, new int[] {1, 2}, new long[] {bytes, bytes});
+          oldOwner.onPortStatistics(1, createCounters(network.getNode(1).getNanos(), bytes));
         });
     network.runMillis(1000);
 
@@ -244,6 +244,53 @@ class LoadViewTest {
   }
 
   @Test
+  void countersThatOnlyARefreshUpdatesGiveATrueRateAndTheirOwnAge() {
+    cluster.hasRefreshedCounters = true;
+    for (int step = 0; step < 100; step++) {
+      LoadView reply = cluster.readLoad(2, createRequest().setSwitch("s1"));
+      LinkLoad link = reply.getLinks(0);
+      assertEquals(
+          SimulatedViews.MBPS_PER_INDEX, link.getLoadMbps(), SimulatedViews.MBPS_PER_INDEX / 10.0);
+      double countersMillis =
+          link.getTransmittedBytes() * 8.0 / SimulatedViews.MBPS_PER_INDEX / 1000;
+      double trueAgeMillis = network.getTrueNanos() / 1e6 - countersMillis;
+      assertTrue(trueAgeMillis <= reply.getAgeMs(), trueAgeMillis + " ms, labelled " + reply);
+      network.runMillis(70);
+    }
+  }
+
+  @Test
+  void virtualLinkHasTheRateOfItsReceivingPort() {
+    cluster.virtualPorts = new int[] {1};
+    LoadView reply = cluster.readLoad(2, createRequest().setSwitch("s1"));
+    assertEquals(2, reply.getLinksCount());
+    String farSwitch = "";
+    for (LinkLoad link : reply.getLinksList()) {
+      boolean isVirtual = link.getSourcePort() == 1;
+      farSwitch = isVirtual ? link.getTarget() : farSwitch;
+      assertEquals(
+          isVirtual ? SimulatedViews.RECEIVED_MBPS : SimulatedViews.MBPS_PER_INDEX,
+          link.getLoadMbps(),
+          0.1);
+    }
+
+    cluster.disconnectSwitch(Integer.parseInt(farSwitch.substring(1)));
+    network.runMillis(600);
+    reply = cluster.readLoad(2, createRequest().setSwitch("s1"));
+    assertEquals(List.of(2), reply.getLinksList().stream().map(LinkLoad::getSourcePort).toList());
+    assertEquals(List.of(farSwitch), reply.getStaleSwitchesList());
+    assertRefused(
+        Reason.STALE_VIEW, () -> cluster.readLoad(2, createRequest().setSwitch("s1").setPort(1)));
+  }
+
+  @Test
+  void countersOfUnknownAgeAreRefused() {
+    cluster.hasRefreshedCounters = true;
+    cluster.isRefreshRefused = true;
+    assertRefused(Reason.STALE_VIEW, () -> cluster.readLoad(2, createRequest().setSwitch("s1")));
+  }
+
+  @Test
   void scopeOfMoreThan5000SwitchesIsRefusedWithoutPolling() {
     SimulatedViews large = new SimulatedViews(1, 1, 1, 5001);
     large.network.runMillis(100);
@@ -258,7 +305,17 @@ class LoadViewTest {
   /** Delivers statistics of s1 with {@code bytes} on both ports to {@code controllerId}. */
   private void reportTransmittedBytes(int controllerId, long bytes) {
     long requestNanos = network.getNode(controllerId).getNanos();
-    getObserver(controllerId)
-        .onPortStatistics(1, requestNanos, 0, new int[] {1, 2}, new long[] {bytes, bytes});
+    getObserver(controllerId).onPortStatistics(1, createCounters(requestNanos, bytes));
+  }
+
+  private static PortCounters createCounters(long requestNanos, long bytes) {
+    return new PortCounters(
+        requestNanos,
+        requestNanos,
+        0,
+        new int[] {1, 2},
+        new long[] {bytes, bytes},
+        new long[2],
+        new int[0]);
   }
 }

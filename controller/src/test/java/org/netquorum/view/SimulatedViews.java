@@ -5,7 +5,9 @@ import static org.netquorum.view.SimulatedNetwork.MILLISECOND;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -15,6 +17,7 @@ import org.netquorum.api.TopologyView;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.PortCounters;
 import org.netquorum.model.PortState;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
@@ -28,6 +31,8 @@ import org.netquorum.view.SimulatedNetwork.Node;
  */
 final class SimulatedViews {
   /** What switch {@code i} transmits on each port, in Mbit/s, is {@code i} times this. */
+  static final int RECEIVED_MBPS = 3;
+
   static final int MBPS_PER_INDEX = 10;
 
   static final List<SwitchPort> UP_PORTS = List.of(createPort(1, true), createPort(2, true));
@@ -41,6 +46,10 @@ final class SimulatedViews {
   int statisticsRequestCount;
   String clusterId = "simulated";
 
+  int[] virtualPorts = {};
+  boolean hasRefreshedCounters;
+  boolean isRefreshRefused;
+  private final Map<Integer, Long> refreshNanosBySwitch = new HashMap<>();
   boolean hasPortDurations;
 
   /** If not 0, one in this many statistics requests reaches its switch 120 ms late. */
@@ -360,19 +369,33 @@ final class SimulatedViews {
     long requestNanos = network.getNode(ownerIds[switchIndex]).getNanos();
     boolean isDelayed =
         delayedRequestPeriod != 0 && statisticsRequestCount % delayedRequestPeriod == 0;
+    long countersNanos =
+        hasRefreshedCounters
+            ? refreshNanosBySwitch.getOrDefault(switchIndex, requestNanos - 1000 * MILLISECOND)
+            : requestNanos;
+    if (!isRefreshRefused) {
+      refreshNanosBySwitch.put(switchIndex, requestNanos);
+    }
+    long lagNanos = hasRefreshedCounters ? (70 + statisticsRequestCount % 3 * 8) * MILLISECOND : 0;
     Runnable answer =
         () -> {
-          long bytes = network.getTrueNanos() / 1000 * switchIndex * MBPS_PER_INDEX / 8;
+          long bytes =
+              (network.getTrueNanos() - lagNanos) / 1000 * switchIndex * MBPS_PER_INDEX / 8;
+          long receivedBytes = (network.getTrueNanos() - lagNanos) / 1000 * RECEIVED_MBPS / 8;
           long durationNanos = hasPortDurations ? network.getTrueNanos() : 0;
           deliverFromSwitch(
               switchIndex,
               observer ->
                   observer.onPortStatistics(
                       switchIndex,
-                      requestNanos,
-                      durationNanos,
-                      new int[] {1, 2},
-                      new long[] {bytes, bytes}));
+                      new PortCounters(
+                          requestNanos,
+                          countersNanos,
+                          durationNanos,
+                          new int[] {1, 2},
+                          new long[] {bytes, bytes},
+                          new long[] {receivedBytes, receivedBytes},
+                          virtualPorts)));
         };
     if (isDelayed) {
       network.scheduleEvent(120 * MILLISECOND, answer);

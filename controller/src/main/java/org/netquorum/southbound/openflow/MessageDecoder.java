@@ -190,6 +190,7 @@ public final class MessageDecoder {
   private static SwitchMessage readPortStatistics(ByteBuf body, boolean last) {
     IntArrayList ports = new IntArrayList();
     LongArrayList transmittedBytes = new LongArrayList();
+    LongArrayList receivedBytes = new LongArrayList();
     long durationNanos = 0;
     while (body.isReadable()) {
       ByteBuf counters = body.readSlice(PORT_STATISTICS_BYTES);
@@ -200,10 +201,15 @@ public final class MessageDecoder {
         }
         ports.add(counters.getInt(0));
         transmittedBytes.add(counters.getLong(32));
+        receivedBytes.add(counters.getLong(24));
       }
     }
     return new SwitchMessage.PortStatistics(
-        ports.toIntArray(), transmittedBytes.toLongArray(), durationNanos, last);
+        ports.toIntArray(),
+        transmittedBytes.toLongArray(),
+        receivedBytes.toLongArray(),
+        durationNanos,
+        last);
   }
 
   private static SwitchMessage readBucketCount(ByteBuf body) {

@@ -128,7 +128,8 @@ public sealed interface SwitchMessage {
    * A part of the port counters; it omits a port that does not count bytes. {@code durationNanos}
    * is that of its first port, and arbitrary if the switch has no durations.
    */
-  record PortStatistics(int[] ports, long[] transmittedBytes, long durationNanos, boolean last)
+  record PortStatistics(
+      int[] ports, long[] transmittedBytes, long[] receivedBytes, long durationNanos, boolean last)
       implements SwitchMessage {}
 
   /** A part of the flow tables, with the rules of all writers. */

@@ -1,16 +1,16 @@
 package org.netquorum.southbound.session;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static org.netquorum.southbound.session.FingerprintReader.readFingerprint;
 
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -33,7 +33,9 @@ import org.netquorum.southbound.wire.IdentityCheck.Step;
  * addresses of its ports. The owner reads it on its own connection, then on the other one, and then
  * on its own again. If only the middle value differs, two switches are alive at the same time. A
  * switch that restarts or changes meanwhile gives no such result. A clone with an equal fingerprint
- * shows in the duration of a port, whose middle value does not lie between the other two. Ports can change and change back between two reads, so both findings need an interval in which the owner got no port status; otherwise the comparison is repeated.
+ * shows in the duration of a port, whose middle value does not lie between the other two. Ports can
+ * change and change back between two reads, so both findings need an interval in which the owner
+ * got no port status; otherwise the comparison is repeated.
  *
  * <p>A clone may answer every such read alike. The owner therefore first writes a new
  * <em>marker</em> through its own connection, and the other one must read that marker or a later

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.PortCounters;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
@@ -68,6 +69,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private final int switchIndex;
   private final SwitchSession session;
   private final SwitchProber prober;
+  private final CounterRefresher refresher;
   private final Map<Integer, Port> portsByNumber = new HashMap<>();
 
   /** The send times of the unanswered echo requests. */
@@ -75,6 +77,8 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   private final IntArrayList polledPorts = new IntArrayList();
   private final LongArrayList polledBytes = new LongArrayList();
+  private final LongArrayList polledReceivedBytes = new LongArrayList();
+  private int[] virtualPorts = new int[0];
 
   /** Whether the switch has accepted the epoch. */
   private boolean fenced;
@@ -107,6 +111,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private long portsNanos;
   private int statisticsXid;
   private long statisticsNanos;
+  private long countersNanos;
   private long polledDurationNanos;
 
   SwitchMonitor(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
@@ -114,6 +119,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     this.owned = owned;
     this.session = session;
     observer = context.observer();
+    refresher = new CounterRefresher(context.scheduler(), session);
     switchIndex = owned.getIndex();
     prober = new SwitchProber(context.linkProbes(), switchIndex, owned.getEpoch(), this);
     // Switches acquired together are probed in different ticks.
@@ -213,13 +219,38 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   void requestPortStatistics() {
     if (reporting
+        && !refresher.isPending()
         && (statisticsXid == SwitchSession.NO_XID
             || context.scheduler().getNanos() - statisticsNanos > STATISTICS_TIMEOUT_NANOS)) {
       polledPorts.clear();
       polledBytes.clear();
+      polledReceivedBytes.clear();
+      virtualPorts = findVirtualLinkPorts();
       statisticsNanos = context.scheduler().getNanos();
-      statisticsXid = session.sendNow(Request.PORT_STATISTICS);
+      statisticsXid = SwitchSession.NO_XID;
+      Runnable readCounters = () -> statisticsXid = session.sendNow(Request.PORT_STATISTICS);
+      if (virtualPorts.length > 0) {
+        countersNanos = refresher.refreshCounters(readCounters);
+      } else {
+        countersNanos = statisticsNanos;
+        readCounters.run();
+      }
     }
+  }
+
+  /** The tunnel and patch ports of Open vSwitch are up without a speed. */
+  private int[] findVirtualLinkPorts() {
+    Inventory inventory = context.inventory().get();
+    return IntStream.of(inventory.getOutgoingLinks(switchIndex))
+        .map(inventory::getSourcePort)
+        .filter(number -> {
+          Port port = portsByNumber.get(number);
+          return session.getDialect() == Dialect.OPEN_VSWITCH
+              && port != null
+              && port.up()
+              && port.speedMbps() == 0;
+        })
+        .toArray();
   }
 
   /**
@@ -428,6 +459,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     }
     polledPorts.addElements(polledPorts.size(), part.ports());
     polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
+    polledReceivedBytes.addElements(polledReceivedBytes.size(), part.receivedBytes());
     if (part.last()) {
       statisticsXid = SwitchSession.NO_XID;
       needsEchoes = reporting && lastVerifiedNanos - statisticsNanos > 0;
@@ -435,10 +467,14 @@ public final class SwitchMonitor implements SwitchProber.Connection {
       if (reporting) {
         observer.onPortStatistics(
             switchIndex,
-            statisticsNanos,
-            polledDurationNanos,
-            polledPorts.toIntArray(),
-            polledBytes.toLongArray());
+            new PortCounters(
+                statisticsNanos,
+                countersNanos,
+                polledDurationNanos,
+                polledPorts.toIntArray(),
+                polledBytes.toLongArray(),
+                polledReceivedBytes.toLongArray(),
+                virtualPorts));
       }
     }
   }

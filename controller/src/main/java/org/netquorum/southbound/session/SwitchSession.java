@@ -294,7 +294,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
     idleSeconds = 0;
     if (discoveryListener != null) {
       discoveryListener.accept(message);
-  }
+    }
 
     if (message instanceof SwitchMessage.PortStatus) {
       portEventCount++;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.PortCounters;
 import org.netquorum.model.ProbeResult;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
@@ -210,18 +211,13 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
-  public void onPortStatistics(
-      int switchIndex,
-      long requestNanos,
-      long durationNanos,
-      int[] ports,
-      long[] transmittedBytes) {
+  public void onPortStatistics(int switchIndex, PortCounters counters) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null && owned.demoted && !owned.overlapping) {
       owned.overlapping = true;
       publishReport(owned);
     }
-    loadPoller.recordStatistics(switchIndex, requestNanos, durationNanos, ports, transmittedBytes);
+    loadPoller.recordStatistics(switchIndex, counters);
   }
 
   public void onInventoryChanged(Inventory previous) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import org.netquorum.model.PortCounters;
 import org.netquorum.view.ViewClock;
 import org.netquorum.view.wire.LoadSample;
 
@@ -69,43 +70,63 @@ public final class LoadPoller {
     poll.interestNanos = clock.getNanos();
   }
 
-  public void recordStatistics(
-      int switchIndex,
-      long requestNanos,
-      long durationNanos,
-      int[] ports,
-      long[] transmittedBytes) {
+  public void recordStatistics(int switchIndex, PortCounters counters) {
+    long requestNanos = counters.requestNanos();
+    long countersNanos = counters.countersNanos();
+    int[] ports = counters.ports();
     Poll poll = pollsBySwitch.get(switchIndex);
-    if (poll == null) {
+    if (poll == null || requestNanos - countersNanos >= ViewClock.MAX_AGE_NANOS) {
       return;
     }
+    var reading =
+        new RateEstimator.Reading(
+            requestNanos,
+            clock.getNanos(),
+            counters.durationNanos(),
+            new Int2LongOpenHashMap(ports, counters.transmittedBytes()),
+            new Int2LongOpenHashMap(ports, counters.receivedBytes()));
     RateEstimator.Interval interval =
-        poll.estimator.addReading(
-            new RateEstimator.Reading(
-                requestNanos,
-                clock.getNanos(),
-                durationNanos,
-                new Int2LongOpenHashMap(ports, transmittedBytes)));
+        countersNanos == requestNanos
+            ? poll.estimator.addReading(reading)
+            : poll.estimator.addRefreshedReading(reading);
     if (interval == null) {
       return;
     }
     poll.dueNanos = requestNanos + POLL_PERIOD_NANOS;
-    double intervalMicros = interval.lengthNanos() / 1e3;
     LoadSample.Builder sample =
         LoadSample.newBuilder()
             .setSwitchIndex(switchIndex)
             .setEpoch(epochsBySwitch.get(switchIndex));
+    RateEstimator.Reading start = interval.start();
     for (int index = 0; index < ports.length; index++) {
-      long bytes = transmittedBytes[index];
-      long previousBytes = interval.start().bytesByPort().getOrDefault(ports[index], bytes);
-      // A smaller counter was reset, and has counted from 0 since.
-      long sentBytes = bytes >= previousBytes ? bytes - previousBytes : bytes;
+      int port = ports[index];
+      long sentBytes = counters.transmittedBytes()[index];
+      long receivedBytes = counters.receivedBytes()[index];
       sample
-          .addPorts(ports[index])
-          .addTransmittedBytes(bytes)
-          .addLoadMbps((float) (sentBytes * 8.0 / intervalMicros));
+          .addPorts(port)
+          .addTransmittedBytes(sentBytes)
+          .addLoadMbps(
+              computeRateMbps(
+                  start.bytesByPort().getOrDefault(port, sentBytes), sentBytes, interval))
+          .addReceivedMbps(
+              receivedBytes < 0
+                  ? Float.NaN
+                  : computeRateMbps(
+                      start.receivedBytesByPort().getOrDefault(port, receivedBytes),
+                      receivedBytes,
+                      interval));
     }
-    newSamples.put(switchIndex, new TimedSample(sample.build(), requestNanos));
+    for (int port : counters.virtualPorts()) {
+      sample.addVirtualPorts(port);
+    }
+    newSamples.put(switchIndex, new TimedSample(sample.build(), countersNanos));
+  }
+
+  private static float computeRateMbps(
+      long startBytes, long endBytes, RateEstimator.Interval interval) {
+    // A smaller counter was reset, and has counted from 0 since.
+    long countedBytes = endBytes >= startBytes ? endBytes - startBytes : endBytes;
+    return (float) (countedBytes * 8e3 / interval.lengthNanos());
   }
 
   /** Sends the polls that are due, and returns the samples taken since the last call. */
@@ -123,7 +144,7 @@ public final class LoadPoller {
       }
     }
     List<TimedSample> samples =
-        newSamples.values().stream().filter(timed -> clock.isFresh(timed.requestNanos())).toList();
+        newSamples.values().stream().filter(timed -> clock.isFresh(timed.countersNanos())).toList();
     newSamples.clear();
     return samples;
   }

@@ -44,6 +44,10 @@ public final class LoadReader {
   private static final class Attempt {
     final ViewRead<LoadSnapshot> read;
     final int number;
+
+    /** Those of the scope, and the far ends of its virtual links that are known so far. */
+    final int[] switches;
+
     final Int2ObjectOpenHashMap<TimedSample> samplesBySwitch = new Int2ObjectOpenHashMap<>();
     final Int2LongOpenHashMap sequencesBySwitch = new Int2LongOpenHashMap();
     final BitSet requestedSwitches = new BitSet();
@@ -51,7 +55,8 @@ public final class LoadReader {
     long deadlineTick;
     int awaitedCount;
 
-    Attempt(ViewRead<LoadSnapshot> read, int number) {
+    Attempt(ViewRead<LoadSnapshot> read, int number, int[] switches) {
+      this.switches = switches;
       this.read = read;
       this.number = number;
     }
@@ -94,7 +99,7 @@ public final class LoadReader {
           "the scope has %d switches, and a load read is limited to %d; set region or switch"
               .formatted(switchCount, MAX_SWITCH_COUNT));
     }
-    scheduleAttempt(new Attempt(read, 1));
+    scheduleAttempt(new Attempt(read, 1, read.scope().switches()));
   }
 
   public void receiveReply(long requestId, LoadUpdate update, long echoNanos) {
@@ -135,8 +140,7 @@ public final class LoadReader {
     // An owner may change during a wait.
     Runnable start =
         () ->
-            gate.runWhenLoadSatisfied(
-                read.token(), read.scope().switches(), () -> startAttempt(attempt));
+            gate.runWhenLoadSatisfied(read.token(), attempt.switches, () -> startAttempt(attempt));
     if (read.partial()
         || Arrays.stream(read.scope().switches())
             .allMatch(index -> table.findFreshEntry(index) != null)) {
@@ -189,7 +193,7 @@ public final class LoadReader {
   private Map<Feed, List<Integer>> groupByOwner(Attempt attempt) {
     Map<Feed, List<Integer>> switchesByFeed = new LinkedHashMap<>();
     ViewScope scope = attempt.read.scope();
-    for (int switchIndex : scope.switches()) {
+    for (int switchIndex : attempt.switches) {
       TopologyTable.Entry entry = table.findFreshEntry(switchIndex);
       if (entry == null || scope.getLoadLinks(switchIndex).length == 0) {
         continue;
@@ -220,21 +224,28 @@ public final class LoadReader {
       return;
     }
     ViewRead<LoadSnapshot> read = attempt.read;
-    attempt.samplesBySwitch.values().removeIf(timed -> !clock.isFresh(timed.requestNanos()));
+    attempt.samplesBySwitch.values().removeIf(timed -> !clock.isFresh(timed.countersNanos()));
     long recentCount =
         attempt.samplesBySwitch.values().stream()
-            .filter(timed -> clock.getAgeNanos(timed.requestNanos()) <= RETRY_AGE_NANOS)
+            .filter(timed -> clock.getAgeNanos(timed.countersNanos()) <= RETRY_AGE_NANOS)
             .count();
-    if (recentCount < attempt.requestedSwitches.cardinality() && attempt.number < MAX_ATTEMPTS) {
+    int[] switches = addFarEnds(attempt);
+    boolean hasNewSwitches = switches.length > attempt.switches.length;
+    if (hasNewSwitches
+        || (recentCount < attempt.requestedSwitches.cardinality()
+            && attempt.number < MAX_ATTEMPTS)) {
+      int nextNumber = hasNewSwitches ? 1 : attempt.number + 1;
       // An owner may have changed during the attempt.
       gate.runWhenSatisfied(
-          read.token(), () -> scheduleAttempt(new Attempt(read, attempt.number + 1)));
+          read.token(), () -> scheduleAttempt(new Attempt(read, nextNumber, switches)));
       return;
     }
     ReplyLabel label = createLabel(attempt);
     // An unreachable switch has no load to report, and must not fail wider reads for ever.
     int toleratedCount =
-        read.scope().switches().length > 1 ? attempt.unreachableSwitches.cardinality() : 0;
+        attempt.switches.length > 1 && !read.scope().singlePort()
+            ? attempt.unreachableSwitches.cardinality()
+            : 0;
     if (read.partial() || label.staleSwitches().cardinality() <= toleratedCount) {
       read.result().complete(new LoadSnapshot(read.scope(), attempt.samplesBySwitch, label));
     } else {
@@ -242,14 +253,31 @@ public final class LoadReader {
     }
   }
 
+  /** Returns the attempt's switches, and those that measure the virtual links of the scope. */
+  private static int[] addFarEnds(Attempt attempt) {
+    ViewScope scope = attempt.read.scope();
+    BitSet switches = new BitSet();
+    Arrays.stream(attempt.switches).forEach(switches::set);
+    for (int switchIndex : scope.switches()) {
+      TimedSample timed = attempt.samplesBySwitch.get(switchIndex);
+      if (timed != null && timed.sample().getVirtualPortsCount() > 0) {
+        List<Integer> ports = timed.sample().getVirtualPortsList();
+        Arrays.stream(scope.getLoadLinks(switchIndex))
+            .filter(link -> ports.contains(scope.inventory().getSourcePort(link)))
+            .forEach(link -> switches.set(scope.inventory().getTarget(link)));
+      }
+    }
+    return switches.stream().toArray();
+  }
+
   private ReplyLabel createLabel(Attempt attempt) {
     ViewScope scope = attempt.read.scope();
     BitSet staleSwitches = new BitSet();
     long lastVerifiedNanos = clock.getNanos();
-    for (int switchIndex : scope.switches()) {
+    for (int switchIndex : attempt.switches) {
       TimedSample timed = attempt.samplesBySwitch.get(switchIndex);
       if (timed != null) {
-        lastVerifiedNanos = Math.min(lastVerifiedNanos, timed.requestNanos());
+        lastVerifiedNanos = Math.min(lastVerifiedNanos, timed.countersNanos());
       } else if (scope.getLoadLinks(switchIndex).length > 0) {
         staleSwitches.set(switchIndex);
       }

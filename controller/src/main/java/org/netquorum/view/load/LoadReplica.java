@@ -139,7 +139,7 @@ public final class LoadReplica {
     if (copy.sequence >= request.getMinimumSequence()) {
       for (int switchIndex : request.getSwitchIndexesList()) {
         TimedSample timed = copy.samplesBySwitch.get(switchIndex);
-        if (timed != null && nowNanos - timed.requestNanos() <= RECENT_AGE_NANOS) {
+        if (timed != null && nowNanos - timed.countersNanos() <= RECENT_AGE_NANOS) {
           samples.add(timed);
         }
       }

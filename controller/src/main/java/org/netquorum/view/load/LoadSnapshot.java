@@ -68,17 +68,33 @@ public final class LoadSnapshot implements ViewReply {
     return label.sessionToken();
   }
 
-  /** Writes nothing for a port that the switch does not have. */
+  /** Writes nothing for a port that the switch does not have, or whose rate is unknown. */
   private void writeLink(LinkWriter writer, int link, LoadSample sample) throws IOException {
     Inventory inventory = scope.inventory();
     int index = sample.getPortsList().indexOf(inventory.getSourcePort(link));
-    if (index >= 0) {
-      double loadMbps = sample.getLoadMbps(index);
+    if (index < 0) {
+      return;
+    }
+    double loadMbps =
+        sample.getVirtualPortsList().contains(inventory.getSourcePort(link))
+            ? getReceivedMbps(link)
+            : sample.getLoadMbps(index);
+    if (!Double.isNaN(loadMbps)) {
       writer.writeLoad(
           link,
           loadMbps,
           loadMbps / Math.max(1, inventory.getCapacityMbps(link)),
           sample.getTransmittedBytes(index));
     }
+  }
+
+  /** Returns the rate at the far end of {@code link}, or NaN. */
+  private double getReceivedMbps(int link) {
+    TimedSample timed = samplesBySwitch.get(scope.inventory().getTarget(link));
+    if (timed == null) {
+      return Double.NaN;
+    }
+    int index = timed.sample().getPortsList().indexOf(scope.inventory().getTargetPort(link));
+    return index < 0 ? Double.NaN : timed.sample().getReceivedMbps(index);
   }
 }

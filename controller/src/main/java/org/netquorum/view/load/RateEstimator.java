@@ -24,10 +24,21 @@ final class RateEstimator {
 
   private static final int MAX_READING_COUNT = 16;
 
+  /** Ten times the 20 ms in which the counters of a refreshed reading are updated. */
+  private static final long MINIMUM_REFRESHED_INTERVAL_NANOS = 200 * ViewClock.MILLISECOND_NANOS;
+
+  /** About one second, so that a revalidation that is late by one poll hardly matters. */
+  private static final int MAX_REFRESHED_READING_COUNT = 8;
+
   /**
    * @param durationNanos the switch's clock, which may be unsupported or reset
    */
-  record Reading(long requestNanos, long replyNanos, long durationNanos, Int2LongMap bytesByPort) {
+  record Reading(
+      long requestNanos,
+      long replyNanos,
+      long durationNanos,
+      Int2LongMap bytesByPort,
+      Int2LongMap receivedBytesByPort) {
     long getRoundTripNanos() {
       return replyNanos - requestNanos;
     }
@@ -39,6 +50,27 @@ final class RateEstimator {
   /** Newest first. A switch with a clock needs only one. */
   private final Deque<Reading> readings = new ArrayDeque<>();
 
+  /**
+   * Like {@link #addReading}, for counters that the switch updates only at some time before it
+   * reads them. The interval is the longest one available.
+   */
+  @Nullable Interval addRefreshedReading(Reading reading) {
+    Reading previous = readings.peekFirst();
+    if (previous != null && hasResetCounter(previous, reading)) {
+      readings.clear();
+    }
+    readings.addFirst(reading);
+    while (readings.size() > MAX_REFRESHED_READING_COUNT) {
+      readings.removeLast();
+    }
+    Reading start = readings.getLast();
+    long lengthNanos =
+        hasClock(start, reading)
+            ? reading.durationNanos() - start.durationNanos()
+            : computeMidpointNanos(start, reading);
+    return lengthNanos < MINIMUM_REFRESHED_INTERVAL_NANOS ? null : new Interval(start, lengthNanos);
+  }
+
   /** Returns null if the readings so far give no accurate rate. */
   @Nullable Interval addReading(Reading reading) {
     Reading previous = readings.peekFirst();
@@ -47,12 +79,7 @@ final class RateEstimator {
       return null;
     }
     long lengthNanos = reading.durationNanos() - previous.durationNanos();
-    boolean hasClock =
-        lengthNanos > 0
-            && lengthNanos
-                >= reading.requestNanos() - previous.replyNanos() - DURATION_TOLERANCE_NANOS
-            && lengthNanos
-                <= reading.replyNanos() - previous.requestNanos() + DURATION_TOLERANCE_NANOS;
+    boolean hasClock = hasClock(previous, reading);
     if ((hasClock ? lengthNanos : reading.requestNanos() - previous.requestNanos())
         < MINIMUM_INTERVAL_NANOS) {
       return null;
@@ -79,14 +106,26 @@ final class RateEstimator {
       shortestNanos = Math.min(shortestNanos, reading.getRoundTripNanos());
     }
     for (Reading start : readings) {
-      long lengthNanos =
-          (end.requestNanos() - start.requestNanos() + end.replyNanos() - start.replyNanos()) / 2;
+      long lengthNanos = computeMidpointNanos(start, end);
       long errorNanos = (start.getRoundTripNanos() + end.getRoundTripNanos()) / 2 - shortestNanos;
       if (lengthNanos >= MINIMUM_INTERVAL_TO_ERROR_RATIO * errorNanos) {
         return new Interval(start, lengthNanos);
       }
     }
     return null;
+  }
+
+  /** Returns the time between the midpoints of the two round trips. */
+  private static long computeMidpointNanos(Reading start, Reading end) {
+    return (end.requestNanos() - start.requestNanos() + end.replyNanos() - start.replyNanos()) / 2;
+  }
+
+  /** Returns whether the durations differ by a time that the two round trips allow. */
+  private static boolean hasClock(Reading start, Reading end) {
+    long lengthNanos = end.durationNanos() - start.durationNanos();
+    return lengthNanos > 0
+        && lengthNanos >= end.requestNanos() - start.replyNanos() - DURATION_TOLERANCE_NANOS
+        && lengthNanos <= end.replyNanos() - start.requestNanos() + DURATION_TOLERANCE_NANOS;
   }
 
   private static boolean hasResetCounter(Reading earlier, Reading later) {

@@ -433,6 +433,8 @@ class CodecTest {
                     .build());
     assertArrayEquals(new int[] {4, 4}, statistics.ports());
     assertArrayEquals(new long[] {1234, 1234}, statistics.transmittedBytes());
+    long receivedBytes = counters.getRxBytes().getValue();
+    assertArrayEquals(new long[] {receivedBytes, receivedBytes}, statistics.receivedBytes());
     assertEquals(5_000_000_006L, statistics.durationNanos());
   }
 

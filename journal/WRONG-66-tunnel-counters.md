@@ -1,0 +1,30 @@
+# WRONG-66: the load of tunnel and patch links was wrong
+
+**Found by** an independent model tester. On a VXLAN link of Open vSwitch 3.1, a constant 8 Mbit/s read as 0 or up to 81, with an age under 220 ms.
+
+**First cause.** A tunnel or patch port has no device counters. It gets the bytes of cached flows when the revalidators run, every 500 ms, and the owner divided by about 120 ms.
+
+| Option | Why not |
+|---|---|
+| Average over several seconds | The rate is right, but the counters are up to 500 ms older than labelled |
+| Date each reading by the last change of the counter | BFD changes it in between, an idle link could never be fresh, and the switches of a wide read are never fresh together |
+| Tell operators to set `max-revalidator` | Its minimum is 100 ms, and the controller cannot see it |
+| **Cause a revalidation** | Chosen. Any flow-mod does, even the deletion of an absent rule |
+
+The counters are read 20 ms after the flow-mod. Their age starts at the *previous* flow-mod, which holds even if a revalidation takes a whole poll period; earlier measurements gave up to 48 ms for 16,000 cached flows and 266 ms for 64,000.
+Rule changes cause further revalidations, so the rate is a mean over up to 8 readings. Such ports are recognized by being up without a speed.
+
+**Wrong guess.** That this was the only cause. A patch port was then right, but the tunnel read as a steady 16.4 Mbit/s. Without any load read, the sending port had counted 10,044 packets where the rule had 4,981
+and the receiving port 4,970: the userspace datapath counts each packet into a tunnel twice.
+
+| Option | Why not |
+|---|---|
+| Halve it | OpenFlow names neither the datapath nor the port's type |
+| Halve it while every packet count rises by an even number | A guess that is wrong for the first readings |
+| Sum the counters of the rules with that output | They vanish with their rules, and omit `NORMAL` |
+| **Use the receiving port's counter** | Chosen. A sample names its virtual ports, and the reader then also asks for the far switch |
+
+**Tests.** `LoadViewTest`, and `UserspaceDatapathTest.constantTrafficOnAPatchPortReadsAsItsRate` with real packets.
+
+**Cost.** Such a switch revalidates 6 to 8 times a second while it is read. A read that needs a far switch takes one more attempt. Each sample carries 4 more bytes per port.
+The rate omits what the tunnel loses. Above about 30,000 cached flows the age can be too low, since nothing shows the end of a revalidation.
