@@ -7,3 +7,5 @@
 **Open**, not attempted. A fix has to update every hop at each logged confirmation, or reload the records before a repair.
 
 **Test.** `FullTableTest.unusedRulesOfBlockedMovesDisplaceConfirmedPathsAfterARestart` asserts the symptom.
+
+**Fixed** by the first of those; see [table-occupancy.md](table-occupancy.md). The test now asserts that no confirmed path is displaced.

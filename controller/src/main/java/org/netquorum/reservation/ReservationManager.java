@@ -260,7 +260,10 @@ public final class ReservationManager {
   }
 
   public MissingRuleListener getMissingRuleListener() {
-    return renewals;
+    return (slot, pathRevision) -> {
+      renewals.onRuleMissing(slot, pathRevision);
+      restorer.onRuleMissing(slot, pathRevision);
+    };
   }
 
   public LostLabelListener getLostLabelListener() {

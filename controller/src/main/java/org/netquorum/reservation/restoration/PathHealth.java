@@ -2,7 +2,9 @@ package org.netquorum.reservation.restoration;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -27,6 +29,13 @@ public final class PathHealth {
   private final Supplier<LinkBookings> bookings;
   private final LinkStateTable linkStates;
   private final AvoidedSwitches avoidedSwitches;
+
+  /**
+   * The earlier paths that lack a rule on a switch of this controller, by the time of the report.
+   */
+  private final Map<PathId, Long> incompletePaths = new HashMap<>();
+
+  private record PathId(int slot, long pathRevision) {}
 
   public PathHealth(
       Supplier<LinkBookings> bookings, LinkStateTable linkStates, SwitchStateTable switchStates) {
@@ -64,6 +73,14 @@ public final class PathHealth {
     return suspectLink == RestorationAction.NO_LINK
         ? RestorationAction.NONE
         : new RestorationAction(Kind.MOVE, DecisionCause.LINK_SUSPECT, suspectLink);
+  }
+
+  void addIncompletePath(int slot, long pathRevision, long nowNanos) {
+    incompletePaths.put(new PathId(slot, pathRevision), nowNanos);
+  }
+
+  void removeIncompletePathsBefore(long nanos) {
+    incompletePaths.values().removeIf(reportNanos -> reportNanos - nanos < 0);
   }
 
   boolean needsPath(ReservationRecord record) {
@@ -152,6 +169,7 @@ public final class PathHealth {
   private boolean cannotDeliver(ReservationRecord record, PathVersion path) {
     return findFailedLink(path, linkStates::getState) != RestorationAction.NO_LINK
         || exceedsDelay(record, path)
+        || incompletePaths.containsKey(new PathId(record.slot(), path.revision()))
         || (path.revision() > record.confirmedRevision()
             && bookings.get().crossesOverbookedSwitch(path.links()));
   }

@@ -17,6 +17,7 @@ import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -57,6 +58,9 @@ public final class Restorer
 
   /** Keeps an unreachable switch from occupying the window. */
   private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
+
+  /** Above the longest time between two reports of one missing rule. */
+  private static final long MISSING_RULE_TIMEOUT_NANOS = 3_500_000_000L;
 
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
@@ -163,6 +167,18 @@ public final class Restorer
     }
   }
 
+  /** The log shows the loss of a rule only for the current path, which is renewed. */
+  public void onRuleMissing(int slot, long pathRevision) {
+    ReservationRecord record = state.getRecord(slot);
+    PathVersion path = record == null ? null : record.getCurrentPath();
+    if (record != null && path != null && pathRevision < path.revision()) {
+      pathHealth.addIncompletePath(slot, pathRevision, scheduler.getNanos());
+      if (pathHealth.selectAction(record).kind() == Kind.EVICT) {
+        addAffected(record);
+      }
+    }
+  }
+
   @Override
   public boolean isQueued(int slot) {
     return brokenRecords.slots.containsSlot(slot);
@@ -170,6 +186,7 @@ public final class Restorer
 
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
   private void retryWaitingRecords() {
+    pathHealth.removeIncompletePathsBefore(scheduler.getNanos() - MISSING_RULE_TIMEOUT_NANOS);
     waits.retainIf(this::mayBecomeDown);
     if (!hasBacklog()) {
       waits.forEachRecord(this::addAffected);
@@ -328,7 +345,7 @@ public final class Restorer
         yield reason == DownReason.NONE ? DownReason.NO_PATH : reason;
       }
       case EVICT ->
-          waits.recordFailedSearch(record, nowNanos, flowCacheLag.get().toNanos())
+          waits.recordFailedSearch(record, nowNanos, getLagNanos(record.slot()))
               ? null
               : DownReason.NO_CAPACITY;
       case RETRY -> reason == DownReason.NONE || reason == record.downReason() ? null : reason;
@@ -474,9 +491,9 @@ public final class Restorer
   }
 
   private void expireInstallations() {
-    long lagNanos = flowCacheLag.get().toNanos();
     while (!installationsBySlot.isEmpty()) {
       int slot = installationsBySlot.firstIntKey();
+      long lagNanos = getLagNanos(slot);
       if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS + lagNanos) {
         return;
       }
@@ -490,10 +507,14 @@ public final class Restorer
   private void endInstallation(int slot, boolean isCompleted) {
     if (installationsBySlot.containsKey(slot)) {
       window.recordEnd(
-          installationsBySlot.remove(slot),
-          scheduler.getNanos(),
-          isCompleted,
-          flowCacheLag.get().toNanos());
+          installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, getLagNanos(slot));
     }
+  }
+
+  private long getLagNanos(int slot) {
+    EncodedRecord record = state.getState().viewRecord(slot);
+    FlowCacheLag lag = flowCacheLag.get();
+    return (record == null ? lag : lag.forSwitch(state.getInventory(), record.getSource()))
+        .toNanos();
   }
 }

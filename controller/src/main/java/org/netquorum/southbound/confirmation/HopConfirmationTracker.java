@@ -82,7 +82,8 @@ public final class HopConfirmationTracker implements HopExchange.Listener {
   }
 
   /**
-   * Returns the status of the hops of {@code path}, and runs {@code listener} when it changes.
+   * Returns the status of the hops of {@code path}, and runs {@code listener} when it changes and
+   * at each repeated query.
    *
    * @param queriesAtOnce whether an earlier owner or session got the unasked confirmations
    */
@@ -210,9 +211,7 @@ public final class HopConfirmationTracker implements HopExchange.Listener {
       if (nowNanos - wait.nextQueryNanos < 0) {
         continue;
       }
-      if (wait.queryPeriodNanos == FIRST_QUERY_NANOS) {
-        wait.listener.run();
-      }
+      wait.listener.run();
       wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
       wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;
       queryCount += sendQueries(wait);

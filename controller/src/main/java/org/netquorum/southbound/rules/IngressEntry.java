@@ -181,7 +181,7 @@ final class IngressEntry extends RuleEntry {
                 changeNumber, () -> listener.onIngressConfirmed(record.slot(), record.revision()));
       }
     }
-    if (state.overlaps().hasRefusedNarrower()) {
+    if (state.overlaps().hasRefusedNarrower() || state.hops() == HopStatus.OVERDUE) {
       reportIfRuleMissing(state);
     }
     DesiredState desired = state.computeDesiredState();
@@ -299,11 +299,15 @@ final class IngressEntry extends RuleEntry {
     table.enqueue(this);
   }
 
+  /** Reports each path of the active record that the switch does not forward to. */
   private void reportIfRuleMissing(IngressState state) {
     ReservationRecord record = IngressState.findUnreleased(records);
-    PathVersion path = record == null ? null : record.getCurrentPath();
-    if (record != null && path != null && !state.leadsTo(record, path)) {
-      getContext().missingRuleListener().onRuleMissing(record.slot(), path.revision());
+    if (record != null && record.getCurrentPath() != null) {
+      for (PathVersion path : record.paths()) {
+        if (!state.leadsTo(record, path)) {
+          getContext().missingRuleListener().onRuleMissing(record.slot(), path.revision());
+        }
+      }
     }
   }
 

@@ -1,0 +1,258 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Hop;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.Topology;
+import org.netquorum.southbound.openflow.Pipeline;
+
+/**
+ * Whole controllers on small flow tables, in virtual time. Paths from a to b cross x, whose links
+ * have 100 Mbit/s, or the slower y, whose links have 1,000.
+ */
+class FullTableRecoveryTest {
+  private static final int MAX_RULE_COUNT = 16;
+  private static final int FIRST_LINK_OF_X = 0;
+
+  private SimulatedDeployment deployment;
+  private final List<String> ids = new ArrayList<>();
+
+  /** Each switch of {@code limitedIds} holds {@code MAX_RULE_COUNT} rules. */
+  private void startCluster(boolean isDeclared, String... limitedIds) {
+    Topology.Builder topology = Topology.newBuilder();
+    for (String id : List.of("a", "b", "x", "y")) {
+      var node = topology.addNodesBuilder().setId(id);
+      if (isDeclared && List.of(limitedIds).contains(id)) {
+        node.setMaxRules(MAX_RULE_COUNT);
+      }
+    }
+    for (int port = 1; port <= 2; port++) {
+      for (String end : List.of("a", "b")) {
+        topology
+            .addLinksBuilder()
+            .setSource(end)
+            .setSourcePort(port)
+            .setTarget(port == 1 ? "x" : "y")
+            .setTargetPort(end.equals("a") ? 1 : 2)
+            .setCapacityMbps(port == 1 ? 100 : 1000)
+            .setDelayUs(port * Topologies.DELAY_UNIT_MICROS);
+      }
+    }
+    deployment =
+        new SimulatedDeployment(
+            DeploymentSettings.create(3, topology.build()), new SplittableRandom(1));
+    deployment.loadInventory();
+    for (String id : limitedIds) {
+      getSwitch(id).getTables().model.setMaxRuleCount(MAX_RULE_COUNT);
+    }
+    for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
+      simulatedSwitch.setControllers(List.of(1, 2, 3));
+      simulatedSwitch.dialControllers();
+    }
+    deployment.getEvents().runFor(5_000);
+  }
+
+  private SimulatedSwitch getSwitch(String id) {
+    return deployment.getDataPlane().getSwitch(deployment.getDataPlane().getSwitchIndex(id));
+  }
+
+  /** Leaves {@code freeCount} entries besides those that the switch holds now. */
+  private void shrinkTable(String id, int freeCount) {
+    var tables = getSwitch(id).getTables();
+    tables.model.setMaxRuleCount(tables.listAllRules().size() + freeCount);
+  }
+
+  private ClientCall<ReserveRequest, Reservation> startReserve(String id, ReservationState state) {
+    return deployment.startCall(
+        1,
+        ReservationServiceGrpc.getReserveMethod(),
+        ReserveRequest.newBuilder()
+            .setId(id)
+            .setSource("a")
+            .setDestination("b")
+            .setBandwidthMbps(1)
+            .setMaxDelayUs(1_000_000)
+            .setWaitFor(state)
+            .build());
+  }
+
+  private void reservePaths(int count) {
+    while (ids.size() < count) {
+      ids.add(startReserve("r" + ids.size(), ReservationState.INSTALLED).awaitResponse().getId());
+    }
+  }
+
+  private void reserveUntilRefused() {
+    while (true) {
+      var call = startReserve("r" + ids.size(), ReservationState.INSTALLED).awaitCompletion();
+      if (!call.isSuccessful()) {
+        assertEquals(Reason.NO_CAPACITY, call.getReason());
+        assertTrue(ids.size() >= 2, ids.toString());
+        return;
+      }
+      ids.add(call.getResponse().getId());
+    }
+  }
+
+  /** Only the links of y have that bandwidth. */
+  private void resizeAllOntoY() {
+    ids.stream()
+        .map(id ->
+            deployment.startCall(
+                1,
+                ReservationServiceGrpc.getResizeMethod(),
+                ResizeRequest.newBuilder()
+                    .setId(id)
+                    .setBandwidthMbps(200)
+                    .setWaitFor(ReservationState.COMMITTED)
+                    .build()))
+        .toList()
+        .forEach(ClientCall::awaitResponse);
+  }
+
+  private List<Reservation> readReservations() {
+    return ids.stream()
+        .map(id ->
+            deployment
+                .startCall(
+                    1,
+                    ReservationServiceGrpc.getGetReservationMethod(),
+                    GetReservationRequest.newBuilder().setId(id).build())
+                .awaitResponse())
+        .toList();
+  }
+
+  private void assertAllDeliverThroughY() {
+    DataPlane dataPlane = deployment.getDataPlane();
+    for (Reservation reservation : readReservations()) {
+      assertEquals(ReservationState.INSTALLED, reservation.getState(), reservation.getId());
+      assertEquals(
+          List.of("a", "y", "b"), reservation.getPathList().stream().map(Hop::getSwitch).toList());
+      assertTrue(dataPlane.isDelivered(reservation, dataPlane.tracePacket(reservation)));
+    }
+  }
+
+  /** OUTAGE-65: the static rules are booked, so they take no entry that a restoration needs. */
+  @Test
+  void fullDestinationKeepsItsStaticRulesAndAllPathsAreRestored() {
+    startCluster(/* isDeclared= */ true, "b");
+    reserveUntilRefused();
+    var tables = getSwitch("b").getTables();
+    tables.loseRule(Pipeline.createMplsDropRule(Pipeline.MPLS_DROP_PRIORITY).getKey());
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(20_000);
+    assertAllDeliverThroughY();
+    assertTrue(tables.listAllRules().stream().anyMatch(Pipeline::isMplsDropRule));
+  }
+
+  @Test
+  void restorationThatFirstShowsTheLimitOfItsDestinationCompletes() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(4);
+    deployment.getEvents().runFor(2_000);
+    shrinkTable("b", 0);
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(20_000);
+    assertAllDeliverThroughY();
+  }
+
+  /** OUTAGE-57: each move needs the destination's entry that an unused rule holds. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void movesWhoseEarlierPathsLoseTheirTransitRulesDeliver(boolean isDeclared) {
+    if (isDeclared) {
+      startCluster(/* isDeclared= */ true, "b");
+      reservePaths(2);
+    } else {
+      startCluster(/* isDeclared= */ false);
+      reservePaths(2);
+      shrinkTable("b", 0);
+    }
+    // No hop of y is confirmed before the loss.
+    getSwitch("y").setSlowdown(200);
+    resizeAllOntoY();
+    var transit = getSwitch("x").getTables();
+    transit.listRules().forEach(rule -> transit.loseRule(rule.getKey()));
+    shrinkTable("x", 0);
+    deployment.getEvents().runFor(30_000);
+    assertAllDeliverThroughY();
+  }
+
+  @Test
+  void moveBeyondALearnedLimitKeepsItsEarlierPathUntilTheIngressLosesItsRule() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(1);
+    Reservation installed = readReservations().getFirst();
+    shrinkTable("b", 0);
+    resizeAllOntoY();
+    DataPlane dataPlane = deployment.getDataPlane();
+    deployment.getEvents().runFor(20_000);
+    assertTrue(dataPlane.isDelivered(installed, dataPlane.tracePacket(installed)));
+    var ingress = getSwitch("a").getTables();
+    ingress.listRules().forEach(rule -> ingress.loseRule(rule.getKey()));
+    deployment.getEvents().runFor(20_000);
+    assertAllDeliverThroughY();
+  }
+
+  /** MINOR-17: nothing tears down a refused move, so no teardown can race with its acceptance. */
+  @ParameterizedTest
+  @ValueSource(ints = {50, 200, 400, 1000, 3000})
+  void refusedMoveDeliversThroughoutWheneverTheTableAcceptsIt(int refusalMillis) {
+    startCluster(/* isDeclared= */ true, "b");
+    reservePaths(1);
+    Reservation installed = readReservations().getFirst();
+    shrinkTable("b", 0);
+    resizeAllOntoY();
+    deployment.getEvents().schedule(refusalMillis * 1_000_000L, () -> shrinkTable("b", 4));
+    long endNanos = deployment.getNanos() + 10_000_000_000L;
+    DataPlane dataPlane = deployment.getDataPlane();
+    while (deployment.getNanos() < endNanos) {
+      assertNotEquals(ReservationState.DOWN, readReservations().getFirst().getState());
+      assertEquals(PacketTrace.Result.DELIVERED, dataPlane.tracePacket(installed).result());
+      deployment.getEvents().runFor(10);
+    }
+    assertAllDeliverThroughY();
+  }
+
+  /** MINOR-24. */
+  @Test
+  void reservationsThatAFullDestinationRefusesComeToRestAndAreInstalledOnceItAccepts() {
+    startCluster(/* isDeclared= */ false);
+    Map.of("b", 0, "x", 2, "y", 2).forEach(this::shrinkTable);
+    IntStream.range(0, 6)
+        .mapToObj(index -> startReserve("r" + index, ReservationState.COMMITTED))
+        .toList()
+        .forEach(call -> ids.add(call.awaitResponse().getId()));
+    deployment.getEvents().runFor(15_000);
+    List<Long> expected = readReservations().stream().map(Reservation::getRevision).toList();
+    deployment.getEvents().runFor(60_000);
+    assertEquals(expected, readReservations().stream().map(Reservation::getRevision).toList());
+    assertEquals(
+        Reason.NO_CAPACITY,
+        startReserve("late", ReservationState.COMMITTED).awaitCompletion().getReason());
+
+    List.of("b", "x", "y").forEach(id -> shrinkTable(id, 100));
+    deployment.getEvents().runFor(15_000);
+    for (Reservation reservation : readReservations()) {
+      assertEquals(ReservationState.INSTALLED, reservation.getState());
+    }
+    startReserve("late", ReservationState.INSTALLED).awaitResponse();
+  }
+}
