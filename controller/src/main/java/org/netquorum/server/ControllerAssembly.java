@@ -128,7 +128,9 @@ public final class ControllerAssembly {
     // The policy counts the operations of clients, but not the bursts of reads that fence switches.
     countingLog = new CountingLog(log);
     QuorumProblems quorum = new QuorumProblems(log, health, this::areTokensCurrent);
-    reservationState = new ReservationStateMachine(config.id(), environment.getRequestLimits());
+    reservationState =
+        new ReservationStateMachine(
+            config.id(), environment.getRequestLimits(), environment.getLinkLabelCount());
     readiness = new Readiness(log, quorum, reservationState, stateThread);
     view =
         new NetworkView(

@@ -53,5 +53,8 @@ public interface ControllerEnvironment {
 
   RequestLimits getRequestLimits();
 
+  /** Must be equal on all controllers. A simulation uses few labels, so that they wrap. */
+  int getLinkLabelCount();
+
   ConsensusOptions getConsensusOptions();
 }

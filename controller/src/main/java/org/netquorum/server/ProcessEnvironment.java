@@ -19,6 +19,7 @@ import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.HeapStore;
 import org.netquorum.runtime.Scheduler;
@@ -155,6 +156,11 @@ final class ProcessEnvironment implements ControllerEnvironment {
   @Override
   public RequestLimits getRequestLimits() {
     return RequestLimits.DEFAULT;
+  }
+
+  @Override
+  public int getLinkLabelCount() {
+    return ReservationStateMachine.MAX_LINK_LABEL_COUNT;
   }
 
   @Override

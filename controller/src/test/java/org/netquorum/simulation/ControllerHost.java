@@ -348,6 +348,11 @@ public final class ControllerHost {
     }
 
     @Override
+    public int getLinkLabelCount() {
+      return settings.linkLabelCount();
+    }
+
+    @Override
     public long getMaxHeapBytes() {
       return HEAP_BYTES;
     }

@@ -1,5 +1,7 @@
 package org.netquorum.simulation;
 
+import static org.netquorum.reservation.state.ReservationStateMachine.MAX_LINK_LABEL_COUNT;
+
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,15 +62,26 @@ public final class ControllerSimulation {
   private boolean faultPhase = true;
 
   private ControllerSimulation(long seed, PrintStream traceOutput) {
-    this(seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false);
+    this(
+        seed,
+        traceOutput,
+        RequestLimits.DEFAULT,
+        /* hasSwitchLimits= */ false,
+        MAX_LINK_LABEL_COUNT);
   }
 
   private ControllerSimulation(
-      long seed, PrintStream traceOutput, RequestLimits requestLimits, boolean hasSwitchLimits) {
+      long seed,
+      PrintStream traceOutput,
+      RequestLimits requestLimits,
+      boolean hasSwitchLimits,
+      int linkLabelCount) {
     random = new SplittableRandom(seed).split();
     deployment =
         new SimulatedDeployment(
-            drawSettings(random, selectFlowCacheLag(seed), requestLimits, hasSwitchLimits), random);
+            drawSettings(
+                random, selectFlowCacheLag(seed), requestLimits, hasSwitchLimits, linkLabelCount),
+            random);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     if (traceOutput == null) {
@@ -93,7 +106,8 @@ public final class ControllerSimulation {
 
   static Result runSeedWithRequestLimits(long seed, RequestLimits requestLimits) {
     ControllerSimulation simulation =
-        new ControllerSimulation(seed, null, requestLimits, /* hasSwitchLimits= */ false);
+        new ControllerSimulation(
+            seed, null, requestLimits, /* hasSwitchLimits= */ false, MAX_LINK_LABEL_COUNT);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
   }
 
@@ -103,7 +117,19 @@ public final class ControllerSimulation {
   static Result runSeedWithSwitchLimits(long seed, PrintStream traceOutput) {
     var simulation =
         new ControllerSimulation(
-            seed, traceOutput, RequestLimits.DEFAULT, /* hasSwitchLimits= */ true);
+            seed,
+            traceOutput,
+            RequestLimits.DEFAULT,
+            /* hasSwitchLimits= */ true,
+            MAX_LINK_LABEL_COUNT);
+    return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+  }
+
+  static Result runSeedWithLabelCount(long seed, int linkLabelCount, DeploymentObserver observer) {
+    var simulation =
+        new ControllerSimulation(
+            seed, null, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false, linkLabelCount);
+    simulation.deployment.addObserver(observer);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
   }
 
@@ -126,7 +152,8 @@ public final class ControllerSimulation {
       RandomGenerator random,
       FlowCacheLag flowCacheLag,
       RequestLimits requestLimits,
-      boolean hasSwitchLimits) {
+      boolean hasSwitchLimits,
+      int linkLabelCount) {
     // Small limits make a short run evict entries, compact the log and send snapshots.
     ConsensusOptions.Limits limits =
         random.nextInt(4) == 0
@@ -142,7 +169,8 @@ public final class ControllerSimulation {
         limits,
         drawTopology(random, hasSwitchLimits),
         flowCacheLag,
-        requestLimits);
+        requestLimits,
+        linkLabelCount);
   }
 
   private static Topology drawTopology(RandomGenerator random, boolean hasSwitchLimits) {

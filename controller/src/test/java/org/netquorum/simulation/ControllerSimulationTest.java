@@ -9,12 +9,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.lang.ref.WeakReference;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.southbound.openflow.ControllerMessage;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Role;
 
 class ControllerSimulationTest {
   private static final int SEED_COUNT = 20;
@@ -40,6 +46,36 @@ class ControllerSimulationTest {
   @MethodSource("listSeeds")
   void smallTablesAndAccessPortsBreakNoPromise(long seed) {
     assertDoesNotThrow(() -> ControllerSimulation.runSeedWithSwitchLimits(seed, null));
+  }
+
+  @Test
+  void reusedLabelsBreakNoPromise() {
+    long reuseCount = 0;
+    for (long seed : new long[] {1, 2, 3, 4, 17, 18}) {
+      LabelReuseCounter counter = new LabelReuseCounter();
+      assertDoesNotThrow(
+          () -> ControllerSimulation.runSeedWithLabelCount(seed, /* linkLabelCount= */ 8, counter),
+          "seed " + seed);
+      reuseCount += counter.reuseCount;
+    }
+    assertTrue(reuseCount > 0, "no label was reused");
+  }
+
+  /** Counts the hop rules whose port and label another reservation has had. */
+  private static final class LabelReuseCounter implements DeploymentObserver {
+    private final Map<Map.Entry<Integer, FlowMatch>, Long> cookiesByHop = new HashMap<>();
+    int reuseCount;
+
+    @Override
+    public void onCommandExecuted(
+        int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
+      if (command instanceof ControllerMessage.AddRule(FlowRule rule)
+          && rule.match().label() != 0
+          && rule.match().inPort() != 0) {
+        Long previousCookie = cookiesByHop.put(Map.entry(switchIndex, rule.match()), rule.cookie());
+        reuseCount += previousCookie != null && previousCookie != rule.cookie() ? 1 : 0;
+      }
+    }
   }
 
   /** The control of a row of {@link SeededBugTest}, on its seeds without flow cache lag. */

@@ -7,6 +7,7 @@ import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
  * The shape of a simulated deployment. Controllers 1 to {@code memberCount} found the cluster, and
@@ -26,7 +27,8 @@ public record DeploymentSettings(
     ConsensusOptions.Limits limits,
     Topology topology,
     FlowCacheLag flowCacheLag,
-    RequestLimits requestLimits) {
+    RequestLimits requestLimits,
+    int linkLabelCount) {
 
   /** Returns a deployment for scenarios: one region, little jitter, and the default limits. */
   public static DeploymentSettings create(int memberCount, Topology topology) {
@@ -39,7 +41,8 @@ public record DeploymentSettings(
         ConsensusOptions.Limits.DEFAULT,
         topology,
         FlowCacheLag.DEFAULT,
-        RequestLimits.DEFAULT);
+        RequestLimits.DEFAULT,
+        ReservationStateMachine.MAX_LINK_LABEL_COUNT);
   }
 
   public DeploymentSettings withRegions(int count, int spacingMillis) {
@@ -52,7 +55,8 @@ public record DeploymentSettings(
         limits,
         topology,
         flowCacheLag,
-        requestLimits);
+        requestLimits,
+        linkLabelCount);
   }
 
   public int getControllerCount() {

@@ -28,6 +28,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 
 /** Drains and membership changes of three members, with one spare controller and one switch. */
@@ -53,7 +54,8 @@ class LifecycleTest {
                 ConsensusOptions.Limits.DEFAULT,
                 topology.build(),
                 FlowCacheLag.DEFAULT,
-                RequestLimits.DEFAULT),
+                RequestLimits.DEFAULT,
+                ReservationStateMachine.MAX_LINK_LABEL_COUNT),
             new SplittableRandom(1));
     deployment.loadInventory();
     onlySwitch = deployment.getDataPlane().getSwitches().getFirst();

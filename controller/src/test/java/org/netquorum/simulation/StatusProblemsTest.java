@@ -17,6 +17,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.reservation.state.ReservationStateMachine;
 
 /** The status of every controller has a problem while a reservation has a fault. */
 class StatusProblemsTest {
@@ -53,7 +54,8 @@ class StatusProblemsTest {
                 limits,
                 topology.build(),
                 FlowCacheLag.DEFAULT,
-                RequestLimits.DEFAULT),
+                RequestLimits.DEFAULT,
+                ReservationStateMachine.MAX_LINK_LABEL_COUNT),
             new SplittableRandom(1));
     source = deployment.getDataPlane().getSwitches().getFirst();
     destination = deployment.getDataPlane().getSwitches().getLast();

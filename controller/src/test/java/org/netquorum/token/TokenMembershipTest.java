@@ -21,6 +21,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.server.ControllerAssembly;
@@ -42,7 +43,8 @@ class TokenMembershipTest {
               ConsensusOptions.Limits.DEFAULT,
               Topology.getDefaultInstance(),
               FlowCacheLag.DEFAULT,
-              RequestLimits.DEFAULT),
+              RequestLimits.DEFAULT,
+              ReservationStateMachine.MAX_LINK_LABEL_COUNT),
           new SplittableRandom(1));
 
   /** The configuration file of c3 names only the founders. */

@@ -27,6 +27,9 @@ public final class LinkBookings {
   private final int[] values;
   private final TableBookings tables;
 
+  /** The number of paths that one directed link can carry. */
+  final int linkLabelCount;
+
   /** Shared with the bookings of the previous inventory version, since it names no link. */
   private final AccessPortBookings accessPorts;
 
@@ -34,7 +37,12 @@ public final class LinkBookings {
    * Carries over the bookings of {@code previous}; a link that they overbook has negative free
    * bandwidth.
    */
-  LinkBookings(Inventory inventory, @Nullable LinkBookings previous) {
+  LinkBookings(Inventory inventory, LinkBookings previous) {
+    this(inventory, previous, previous.linkLabelCount);
+  }
+
+  LinkBookings(Inventory inventory, @Nullable LinkBookings previous, int linkLabelCount) {
+    this.linkLabelCount = linkLabelCount;
     this.inventory = inventory;
     accessPorts = previous == null ? new AccessPortBookings() : previous.accessPorts;
     tables = new TableBookings(inventory, previous == null ? null : previous.tables);
@@ -54,6 +62,7 @@ public final class LinkBookings {
   }
 
   private LinkBookings(LinkBookings original) {
+    linkLabelCount = original.linkLabelCount;
     inventory = original.inventory;
     values = original.values.clone();
     accessPorts = original.accessPorts.copy();
@@ -162,7 +171,7 @@ public final class LinkBookings {
   }
 
   boolean hasFreeLabel(int link) {
-    return getPathCount(link) < RecordStore.LINK_LABEL_COUNT;
+    return getPathCount(link) < linkLabelCount;
   }
 
   /** Returns whether {@link #isOverbooked} holds for a switch of the path, its ends included. */

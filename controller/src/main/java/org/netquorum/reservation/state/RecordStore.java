@@ -34,8 +34,7 @@ final class RecordStore {
   static final int LINK_LABEL_COUNT = FIRST_BINDING_LABEL - FIRST_LINK_LABEL;
   static final int BINDING_LABEL_COUNT = FIRST_BINDING_LABEL;
 
-  final LabelAllocator linkLabels =
-      new LabelAllocator(FIRST_LINK_LABEL, LINK_LABEL_COUNT, this::findLinkLabels);
+  final LabelAllocator linkLabels;
   final LabelAllocator bindingLabels =
       new LabelAllocator(
           FIRST_BINDING_LABEL,
@@ -70,7 +69,8 @@ final class RecordStore {
 
   private int unconfirmedCount;
 
-  RecordStore() {
+  RecordStore(int linkLabelCount) {
+    linkLabels = new LabelAllocator(FIRST_LINK_LABEL, linkLabelCount, this::findLinkLabels);
     size = new StateSize();
     matches = new MatchIndex();
     records = new RecordPages();
@@ -79,10 +79,13 @@ final class RecordStore {
     slotsById = new HashIndex();
     slotsBySelector = new HashIndex();
     releasedSlotByRevision = new Long2IntOpenHashMap(1024);
-    bookings = new LinkBookings(Inventory.EMPTY, null);
+    bookings = new LinkBookings(Inventory.EMPTY, null, linkLabelCount);
   }
 
   RecordStore(RecordStore original) {
+    linkLabels =
+        new LabelAllocator(
+            FIRST_LINK_LABEL, original.bookings.linkLabelCount, this::findLinkLabels);
     linkLabels.copyFrom(original.linkLabels);
     linkLabelUsage.copyFrom(original.linkLabelUsage);
     bindingLabels.copyFrom(original.bindingLabels);
@@ -146,10 +149,10 @@ final class RecordStore {
     long portHash =
         HashCommon.murmurHash3(
             HashCommon.mix(inventory.getSwitch(source).dpid()) + inventory.getSourcePort(link));
-    int spread = Math.floorMod(portHash, LINK_LABEL_COUNT);
+    int spread = Math.floorMod(portHash, bookings.linkLabelCount);
     IntPredicate isLost = free -> !lostLabels.isEmpty() && isLostLabel(source, free);
     int label = LabelAllocator.NO_LABEL;
-    if (linkLabelUsage.getUsedLabelCount() < LINK_LABEL_COUNT / 2) {
+    if (linkLabelUsage.getUsedLabelCount() < bookings.linkLabelCount / 2) {
       label =
           linkLabels.findUnusedLabel(
               link,

@@ -65,9 +65,9 @@ public final class ReplicaState {
   boolean areNoticesClosed = true;
   AbandonedReleases abandonedReleases = AbandonedReleases.EMPTY;
 
-  ReplicaState(RequestLimits requestLimits, DecisionApplier.Observer observer) {
+  ReplicaState(RequestLimits requestLimits, int linkLabelCount, DecisionApplier.Observer observer) {
     this(
-        new RecordStore(),
+        new RecordStore(linkLabelCount),
         new RequestHistory(requestLimits),
         new CancelledReserves(),
         new InventoryUploads(),
@@ -512,7 +512,8 @@ public final class ReplicaState {
                 header.getInventory(),
                 header.getInventoryRevision(),
                 header.getInventoryRevision() - header.getInventoryIndexOffset()),
-            null));
+            null,
+            getBookings().linkLabelCount));
     store.linkLabels.loadCursors(
         WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
     store.bindingLabels.loadCursors(

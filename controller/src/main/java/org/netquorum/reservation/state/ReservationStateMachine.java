@@ -22,7 +22,10 @@ import org.netquorum.reservation.wire.InventoryChunk;
 
 /** Applies the blocks of the reservation class, and offers the resulting state to readers. */
 public final class ReservationStateMachine implements StateMachine, ReservationTable {
+  public static final int MAX_LINK_LABEL_COUNT = RecordStore.LINK_LABEL_COUNT;
+
   private final int localId;
+  private final int linkLabelCount;
   private final RequestLimits requestLimits;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<DecisionListener> decisionListeners = new ArrayList<>();
@@ -34,6 +37,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   public ReservationStateMachine(int localId, RequestLimits requestLimits) {
+    this(localId, requestLimits, MAX_LINK_LABEL_COUNT);
+  }
+
+  public ReservationStateMachine(int localId, RequestLimits requestLimits, int linkLabelCount) {
+    this.linkLabelCount = linkLabelCount;
     this.localId = localId;
     this.requestLimits = requestLimits;
     state = createState();
@@ -95,6 +103,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   private ReplicaState createState() {
     return new ReplicaState(
         requestLimits,
+        linkLabelCount,
         new DecisionApplier.Observer() {
           @Override
           public void onRecordChanged(RecordChange change) {
