@@ -266,8 +266,10 @@ public final class PathPlanner {
     if (avoidedSwitches.getSwitches(inventory).isEmpty()) {
       return null;
     }
-    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, heldPaths);
-    PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), _ -> false);
+    // A switch that refuses rules may also have a learned limit, so only the bandwidth counts.
+    PathQuery query =
+        createQuery(
+            demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths), _ -> false);
     // A switch that leaves barriers unanswered often has stale links too.
     int[] links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
     return links == null

@@ -144,8 +144,13 @@ final class RefusalAnalysis {
 
   private @Nullable String describeDownLink(int[] links) {
     return Arrays.stream(links)
-        .filter(link -> planner.getLinkState(link) == LinkState.DOWN)
-        .mapToObj(link -> describeLink(link) + " is down")
+        .mapToObj(link ->
+            switch (planner.getLinkState(link)) {
+              case DOWN -> describeLink(link) + " is down";
+              case SUSPECT -> describeLink(link) + " loses its probes";
+              default -> "";
+            })
+        .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse(null);
   }

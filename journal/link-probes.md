@@ -1,0 +1,41 @@
+# Link probes
+
+**Problem.** The state of a link was the carrier of its two ports. Two swapped cables stayed `UP`, and so did a link that dropped everything.
+
+## The rules
+
+The far switch must stamp its port into the probe, which standard OpenFlow can do only with one rule per port. The return must reach the controller
+from link ports only, or any host could flood it. The reference network has 240,000 link ports.
+
+| Option | Rules per switch | Why not |
+|---|---|---|
+| A stamping rule and a return rule per link, and a metered rule for the rest | 2 per link + 1, and a meter | Twice the rules; a transit switch may have no meters |
+| One return rule that matches a secret address | 1 per link + 2 | The secret must survive takeovers, and leaks for good once a cable is plugged into a host |
+| Stamp in the action set, and decide in a second table | 1 per link + 3 | Needs `write_actions`, which nothing else uses |
+| **Copy to the controller, stamp, and decide in a second table** | 1 per link + 2 | Chosen. A probe costs two packet-ins instead of one |
+
+The second packet-in became useful: an end that sees a request which contradicts its result probes at once. One carrier loss thus reveals both links of a swap.
+
+LLDP's address would keep a bridge with `NORMAL` from flooding a probe, but a link through a transparent bridge, which works today, would then never verify.
+The probe uses an ordinary multicast address, and is sent only when the far end reports its rules. That one condition also covers the upgrade, and a new link,
+whose far port would otherwise answer with the stamp of "no link".
+
+## The states
+
+My first idea was to report a port as down until its probe returns. With limited probes, a storm would then show `DOWN` for longer than the age bound
+while the link is up. `state` therefore follows the carrier, and `verification` is a field of its own.
+
+I also considered using a suspect link as a last resort, like a damped one. That answers `INSTALLED` for a path that is known to lose everything, so it gets no new path.
+
+At first one end's loss made the link unusable for certain. A switch that restarts with its carriers up loses probes until it has its rules, and a request would then get `NO_PATH`
+for a link that is sound. Now one end's loss moves paths and makes the other end probe, and only both justify a refusal.
+I made that change for a simulator seed that had a wrong `NO_CAPACITY`, and the guess was wrong: the seed failed the same way afterwards. Its cause was a switch that was both avoided and at a learned limit,
+which the refusal did not name.
+
+The Java client merged watch messages by a key that was the link without `state` and `damped`, so the new fields made one link two. An existing test found that.
+
+## Limits on the rate
+
+Each controller has one ordered set of timers and three queues with fixed rates. A port has one pending step, and a carrier loss cancels it. In `SwitchProberTest`, 40,000 events/s on
+2,000 ports cause 500 probes/s instead of 20,000, and all ports are verified 4 s after the storm. An idle port sends 24 frames in ten minutes.
+
