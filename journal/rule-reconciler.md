@@ -31,6 +31,22 @@ Most of the growth came from fixes for full tables, and each of the last three f
 
 A confirmation is now sent from the barrier reply. Before, the entry went to the end of the switch's queue first, only to find that it had nothing to send.
 
+## Size and speed
+
+The goal was to end with less code, and this side missed it. The ingress logic, the overlap order, the refusal reports and the meter classification shrank, but occupancy, learned limits,
+their probe, static rules and the flow cache interface are new: 3,012 lines of main code were added and 2,507 deleted. The deletions in restoration are not counted here.
+
+Three controllers on 4 cores of a loaded host, 600 switches, 10,000 reservations, 500 requests/s, `--rule-limit 2000`, and the failure of the busiest switch (3,400 paths). Times are in ms, one figure per run; the builds of each pair alternated.
+
+| Build | Installed, calm, p50 | Restored p50 | Restored p99 | CPU of the switch threads, s |
+|---|---|---|---|---|
+| The commit before the rewrite | 564, 505, 477 | 3,019, 2,880, 3,041 | 4,125, 4,239, 3,715 | 25.5, 26.7, 23.6 |
+| The rewrite | 534, 493, 471 | 1,595, 2,794, 3,109 | 3,787, 5,104, 4,682 | 27.4, 26.2, 23.6 |
+| 0.3.0, with its own emulator | 507, 506 | 1,721, 1,189 | 2,265, 2,218 | 22.7, 21.2 |
+| The rewrite with static rules | 502, 502 | 1,744, 2,341 | 3,367, 4,321 | 24.8, 25.6 |
+
+The cores were saturated, and runs of one build differ by more than the builds of the first pair. The gap to 0.3.0 exists before the rewrite; the general `FlowRule` and the new switch model came in between, and were not measured apart.
+
 ## The flow cache
 
 `FlowCache` has one method, so that evidence of revalidation can replace the timer per switch. `RevalidationTracker` numbers the changes, so a resize of an older rule still waits for nothing.

@@ -26,6 +26,8 @@ A switch without a declared limit shows its limit only by a refusal. Before, a r
 | Fill the table to the limit plus one, only when it is nearly full | Built first. `DOWN` reservations book entries that the switch does not hold, so admission can refuse at half the limit, and the limit would never rise |
 | Fill it at any occupancy, up to 16,384 entries, in a twentieth of the switch's time | Chosen. A booked addition that finds the table full ends the probe and gets its entries |
 
+The pause was first twenty times the duration of the last probe, without a bound. `RandomFaultSimulationTest` found that a probe during a pause of the switch then kept `REFUSED_RULE` for minutes.
+
 A probe that succeeds withdraws the limit. Raising it by steps would refuse feasible requests for many periods after a switch had refused everything for a moment.
 
 **Limit.** Open vSwitch limits each table, and the count is one per switch. That is exact while all rules of paths are in table 0.

@@ -22,7 +22,9 @@ final class TableLimit {
   private static final long SYNCHRONIZATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** Probes take at most this fraction of the switch's time. */
+  private static final long MAX_PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** Probes of a limit take this fraction of the switch's time, within those bounds. */
   private static final int PROBE_TIME_DIVISOR = 20;
 
   /** A limit that is further away is probed once the table has filled. */
@@ -39,7 +41,8 @@ final class TableLimit {
   private boolean isUnlogged;
 
   private long nextSynchronizationNanos;
-  private long nextProbeNanos;
+  private long probeEndNanos;
+  private long probePauseNanos = MIN_PROBE_PAUSE_NANOS;
   private @Nullable CapacityProbe probe;
 
   TableLimit(OwnedSwitch owned, TableKind kind, Reconciler reconciler) {
@@ -47,8 +50,9 @@ final class TableLimit {
     this.kind = kind;
     this.reconciler = reconciler;
     context = owned.getRules().getContext();
-    nextProbeNanos = context.scheduler().getNanos();
-    synchronize(nextProbeNanos);
+    long nowNanos = context.scheduler().getNanos();
+    probeEndNanos = nowNanos - probePauseNanos;
+    synchronize(nowNanos);
   }
 
   int get() {
@@ -95,9 +99,10 @@ final class TableLimit {
     if (nowNanos - nextSynchronizationNanos >= 0) {
       synchronize(nowNanos);
     }
-    if ((learned != NO_LIMIT || owned.hasCondition(getCondition()))
+    boolean hasCondition = owned.hasCondition(getCondition());
+    if ((learned != NO_LIMIT || hasCondition)
         && probe == null
-        && nowNanos - nextProbeNanos >= 0
+        && nowNanos - probeEndNanos >= (hasCondition ? MIN_PROBE_PAUSE_NANOS : probePauseNanos)
         && !reconciler.getRefusals().hasRefusal(getCondition())) {
       startProbe(nowNanos);
     }
@@ -119,9 +124,12 @@ final class TableLimit {
   }
 
   private void finishProbe(long startNanos, int probedLimit, int acceptedCount) {
-    long nowNanos = context.scheduler().getNanos();
-    nextProbeNanos =
-        nowNanos + Math.max(MIN_PROBE_PAUSE_NANOS, PROBE_TIME_DIVISOR * (nowNanos - startNanos));
+    probeEndNanos = context.scheduler().getNanos();
+    probePauseNanos =
+        Math.clamp(
+            PROBE_TIME_DIVISOR * (probeEndNanos - startNanos),
+            MIN_PROBE_PAUSE_NANOS,
+            MAX_PROBE_PAUSE_NANOS);
     probe = null;
     if (acceptedCount > 0 && !reconciler.getRefusals().hasRefusal(getCondition())) {
       owned.clearCondition(getCondition());
