@@ -45,3 +45,34 @@ Publishing the affected reservations instead would grow with the reservations, a
 
 **Meters are owned by id.** The exception is a meter that a listed foreign rule uses, since deleting it deletes that rule. Rule counts now cover all tables, so the owner sees such a rule come and go within 5 s.
 This gives up two things that 0.3.0 did: it kept unused foreign meters in the range, and it read a meter's rule count before each change, which cost a round trip per resize and release. Both are upgrade steps.
+
+## Measurements
+
+Open vSwitch 3.1 with the userspace datapath, four bridges and three controllers, on four cores that two other test clusters shared.
+
+**Upgrade.** The real release 0.3.0 installed one reservation. Its source had five foreign rules: a default rule at priority 0, a VLAN filter, a rule with a foreign meter 500 and `goto_table:1`, an MPLS rule at priority 9, and a rule in table 1.
+Six streams of 70 frames/s ran while all controllers stopped, 0.4.0 started on their data directories, and `move-foreign-rules` ran. Three runs:
+
+| Run | Stop until static rules | Reserved frames | Foreign frames | Filtered frames and unknown labels |
+|---|---|---|---|---|
+| 1 | 14.6 s | 2,029 of 2,029 | 6,098 of 6,098 | 0 of 3,509 |
+| 2 | 18.2 s | 2,265 of 2,265 | 6,791 of 6,791 | 0 of 3,845 |
+| 3, with link probes | 16.6 s | 1,906 of 1,906 | 5,713 of 5,713 | 0 of 3,649 |
+
+No frame was modified, the foreign meter stayed, and the ingress rule was not rewritten. `DatapathContract.upgradeAndMoveOfSharedTablesLoseNoFrameAndNoForeignRule` repeats this from the tables of 0.3.0, without its program.
+
+**Duration of a move**, over HTTP, single runs. Each rule has its own priority, which is the worst case, since a barrier separates the deletions.
+
+| Rules | Deletion with the exact cookie | With a cookie mask that omits one bit |
+|---|---|---|
+| 1 | 0.14 s | 0.58 s |
+| 1,000 | 0.39 s | 0.71 s |
+| 20,000 | over 8 s, the timeout of the forwarded call | 3.5 s |
+
+I suspected that Open vSwitch serves an exact cookie from its cookie index, and so compares every rule with cookie 0 at each deletion. The last row agrees, but I did not profile the switch. The first two rows are within the noise of the shared cores.
+
+## Limits that remain
+
+- A foreign rule above the drop rule can forward unknown labels, and one that pushes a label onto a link can inject packets. Neither can be prevented without deleting the rule; the first is reported.
+- A foreign rule that uses a meter of the range is protected only once it is listed, up to 5 s after it was added. A release in that time deletes it.
+- `handoff_table` is a setting of each controller, not replicated state. Controllers that disagree move the handoff rule at each takeover.

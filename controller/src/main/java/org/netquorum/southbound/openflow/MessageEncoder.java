@@ -55,6 +55,12 @@ public final class MessageEncoder {
   private static final int ALL_PORT_REASONS = 0b111;
   private static final int ALL_REMOVAL_REASONS = 0b1111;
 
+  /**
+   * With a full mask, Open vSwitch compares every rule that has the cookie instead of looking up
+   * the key, which makes the deletion of many rules with one cookie quadratic.
+   */
+  private static final long FOREIGN_COOKIE_MASK = ~1L;
+
   private MessageEncoder() {}
 
   public static void encode(int xid, ControllerMessage message, ByteBuf output) {
@@ -72,7 +78,7 @@ public final class MessageEncoder {
           case DeleteRule(FlowKey key) ->
               writeDeleteRule(key, COOKIE_MARKER, COOKIE_MARKER_MASK, output);
           case ControllerMessage.DeleteForeignRule(FlowKey key, long cookie) ->
-              writeDeleteRule(key, cookie, -1, output);
+              writeDeleteRule(key, cookie & FOREIGN_COOKIE_MASK, FOREIGN_COOKIE_MASK, output);
           case ControllerMessage.PacketOut packet -> writePacketOut(packet, output);
           case AddMeter add ->
               writeMeter(METER_ADD, add.meterId(), add.rateKbps(), add.burstKilobits(), output);
