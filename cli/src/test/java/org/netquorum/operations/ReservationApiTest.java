@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -276,7 +278,7 @@ class ReservationApiTest {
   void brokenPathIsRestoredAlthoughItsRuleFillsTheDestinationTable() throws Exception {
     client.reserve(createRequest("r").build());
     waitUntil(() -> getReservation("r"), value -> isInstalledOn(value, "abc"));
-    emulators.setTableLimit("c", 1);
+    emulators.setTableLimit("c", countStaticRules("c") + 1);
     try {
       emulators.setLinkUp("b", 1, false).get();
       Reservation moved =
@@ -293,7 +295,7 @@ class ReservationApiTest {
     Match.Builder match = Match.newBuilder().setInPort(10);
     client.reserve(createRequest("wide").setMatch(match).build());
     waitUntil(() -> getReservation("wide"), value -> isInstalledOn(value, "abc"));
-    emulators.setTableLimit("a", 1);
+    emulators.setTableLimit("a", countStaticRules("a") + 1);
     try {
       client.reserve(
           createRequest("narrow")
@@ -351,6 +353,12 @@ class ReservationApiTest {
       waitUntil(
           () -> replica.reservations.get("r"), value -> value != null && value.getDelayUs() == 22);
     }
+  }
+
+  private static int countStaticRules(String switchId) {
+    Map<String, Integer> counts = new ConcurrentHashMap<>();
+    emulators.dumpTables(tables -> counts.put(tables.getSwitch(), tables.getStaticRulesCount()));
+    return counts.get(switchId);
   }
 
   private static void waitForFaults(String id, String... expected) throws Exception {

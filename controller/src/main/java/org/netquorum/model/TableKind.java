@@ -11,7 +11,7 @@ public enum TableKind {
 
   public static final int NO_LIMIT = Integer.MAX_VALUE;
 
-  /** The rules of the pipeline and of link probes that every switch holds. */
+  /** Two rules of the pipeline, two of link probes, and the temporary one of a discovery. */
   private static final int FIXED_RULE_COUNT = 5;
 
   private final String attributeName;
