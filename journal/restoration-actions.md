@@ -34,8 +34,10 @@ The first plan was to change the reason only after a search without any uncertai
 would have kept an outdated `NO_CAPACITY` for as long. Only a stale link now counts as unknown, so a short stale view does not rewrite the
 reasons of all `DOWN` records twice.
 
-A new reason is an operation of its own, without a new revision. `MARK_DOWN` again would have needed a confirmation from the ingress,
-and would have failed writes with `expected_revision` for a change that no rule reflects.
+A new reason is an operation of its own. `MARK_DOWN` again would have needed a confirmation from the ingress, for a change that no rule
+reflects. The first version also kept the revision, so as not to fail writes with `expected_revision`. That was wrong: the simulator's
+`MonotonicRevisions` holds that a revision has one content, which clients that compare revisions rely on, and it failed in about a tenth
+of the seeds. A new reason now has a new revision, to which a confirmed leg's confirmation carries over.
 
 ## Candidates in place of scans
 

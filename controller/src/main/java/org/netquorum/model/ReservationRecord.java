@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param reverseBindingLabel likewise at the destination, or 0 without a reverse leg
  * @param revision the sequence number of the last change that the ingress must reflect
  * @param modifiedIndex the log index of the last change of any field
- * @param changedAtMillis the logged Unix time of the last change of {@code revision} or {@code
- *     downReason}, or 0 if a release before 0.4.0 made it
+ * @param changedAtMillis the logged Unix time of the last change of {@code revision}, or 0 if a
+ *     release before 0.4.0 made it
  * @param legs in the order of their roles; the first is the forward primary leg
  * @param awaitedRevision the last revision whose writer waits for its confirmation, or 0 if the
  *     record has been confirmed since

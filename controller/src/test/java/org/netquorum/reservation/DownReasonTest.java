@@ -1,6 +1,8 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -20,17 +22,18 @@ class DownReasonTest {
   }
 
   @Test
-  void reasonFollowsTheNetworkWithoutANewRevision() throws IOException {
+  void reasonFollowsTheNetworkInNewRevisionsThatNeedNoConfirmation() throws IOException {
     setLinkState(0, LinkState.DOWN);
     assertEquals(DownReason.NO_CAPACITY, getRecord().downReason());
-    long expectedRevision = getRecord().revision();
+    long firstRevision = getRecord().revision();
+    cluster.confirmsIngress = false;
 
     setLinkState(2, LinkState.DOWN);
     cluster.reloadSnapshots();
     assertEquals(DownReason.NO_PATH, getRecord().downReason());
     setLinkState(2, LinkState.UP);
     assertEquals(DownReason.NO_CAPACITY, getRecord().downReason());
-    assertEquals(expectedRevision, getRecord().revision());
+    assertTrue(getRecord().revision() > firstRevision && getRecord().isConfirmed());
 
     setLinkState(0, LinkState.UP);
     assertEquals(Phase.ACTIVE, getRecord().phase());
@@ -43,6 +46,16 @@ class DownReasonTest {
     setLinkState(0, LinkState.DOWN);
     setLinkState(2, detourState);
     assertEquals(expected, getRecord().downReason());
+  }
+
+  @Test
+  void newReasonDoesNotConfirmThatTheOldPathIsUnused() {
+    cluster.confirmsIngress = false;
+    setLinkState(0, LinkState.DOWN);
+    setLinkState(2, LinkState.DOWN);
+    assertEquals(DownReason.NO_PATH, getRecord().downReason());
+    assertFalse(getRecord().isConfirmed());
+    assertEquals(10, cluster.getBookedMbps(0));
   }
 
   @Test

@@ -133,7 +133,9 @@ public final class BlockWriter {
     writeInt(reason.ordinal());
   }
 
-  /** Changes the reason of a {@code DOWN} record. Its revision stays, since no rule changes. */
+  /**
+   * Changes the reason of a {@code DOWN} record. A confirmed leg stays so, since no rule changes.
+   */
   public void addSetDownReason(int slot, DownReason reason) {
     writeTag(Operation.SET_DOWN_REASON);
     writeInt(slot);

@@ -203,8 +203,12 @@ final class DecisionApplier {
       throw new IllegalStateException("the record in slot " + slot + " is not DOWN");
     }
     after.setDownReason(reason);
-    after.setModifiedIndex(logIndex);
-    after.setChangedAtMillis(state.timeMillis);
+    reviseRecord(/* isAwaited= */ false, 0);
+    for (LegRole role : LegRole.ALL) {
+      if (before.hasLeg(role) && before.getConfirmedRevision(role) == before.getRevision()) {
+        after.setConfirmedRevision(role, sequence);
+      }
+    }
     publishChange(slot, before, after);
   }
 

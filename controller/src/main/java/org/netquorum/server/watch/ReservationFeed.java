@@ -77,7 +77,6 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
             if (after != null
                 && (before == null
                     || after.getRevision() != before.getRevision()
-                    || after.getDownReason() != before.getDownReason()
                     || (after.getPhase() == Phase.ACTIVE && after.isConfirmed()))) {
               addRecord(after.getModifiedIndex(), after, table.getInventory());
             }
