@@ -24,6 +24,8 @@ and the receiving port 4,970: the userspace datapath counts each packet into a t
 | Sum the counters of the rules with that output | They vanish with their rules, and omit `NORMAL` |
 | **Use the receiving port's counter** | Chosen. A sample names its virtual ports, and the reader then also asks for the far switch |
 
+**Result.** The VXLAN link reads as a median of 8.0 and at most 8.2 Mbit/s in 60 reads, with ages up to 379 ms.
+
 **Tests.** `LoadViewTest`, and `UserspaceDatapathTest.constantTrafficOnAPatchPortReadsAsItsRate` with real packets.
 
 **Cost.** Such a switch revalidates 6 to 8 times a second while it is read. A read that needs a far switch takes one more attempt. Each sample carries 4 more bytes per port.
