@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.ReservationRecord.Phase;
 
@@ -437,20 +436,6 @@ public sealed class EncodedRecord permits RecordBuffer {
 
   public final int getLabel(int path, int hop) {
     return data[offset + path + PATH_HEADER_LENGTH + getHopCount(path) + hop];
-  }
-
-  /**
-   * Returns whether the record starts at one of {@code sources} or crosses one of {@code links}.
-   */
-  public final boolean usesAny(IntPredicate sources, IntPredicate links) {
-    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
-      for (int hop = 0; hop < getHopCount(path); hop++) {
-        if (links.test(getLink(path, hop))) {
-          return true;
-        }
-      }
-    }
-    return sources.test(getSource());
   }
 
   public final String decodeId() {

@@ -1,6 +1,5 @@
 package org.netquorum.model;
 
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +37,6 @@ public final class RecordChange {
   /** Returns null for a removed record. */
   public @Nullable EncodedRecord getAfter() {
     return after;
-  }
-
-  /** Returns whether {@link EncodedRecord#usesAny} holds before or after the change. */
-  public boolean usesAny(IntPredicate sources, IntPredicate links) {
-    return (before != null && before.usesAny(sources, links))
-        || (after != null && after.usesAny(sources, links));
   }
 
   /** Decodes {@link #getBefore}, once for all listeners. */

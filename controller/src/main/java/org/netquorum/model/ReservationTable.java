@@ -1,6 +1,5 @@
 package org.netquorum.model;
 
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -58,12 +57,6 @@ public interface ReservationTable {
 
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
-
-  /**
-   * Returns whether {@code slot} holds a record that starts at one of {@code sources}, or has a
-   * path across one of {@code links}. It is much cheaper than {@link #getRecord}.
-   */
-  boolean usesAny(int slot, IntPredicate sources, IntPredicate links);
 
   /** Returns the current records in slot order; any one thread may read them later. */
   Stream<ReservationRecord> copyRecords();

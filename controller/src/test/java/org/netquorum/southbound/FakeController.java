@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
@@ -383,12 +382,6 @@ public final class FakeController
   }
 
   @Override
-  public boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
-    return records.containsKey(slot)
-        && new RecordBuffer().encode(records.get(slot)).usesAny(sources, links);
-  }
-
-  @Override
   public Stream<ReservationRecord> copyRecords() {
     return List.copyOf(records.values()).stream();
   }
@@ -400,12 +393,12 @@ public final class FakeController
 
   @Override
   public long estimateTableBytes(int switchIndex) {
-    return records.keySet().stream()
-        .filter(slot ->
-            usesAny(
-                slot,
-                source -> source == switchIndex,
-                link -> inventory.getTarget(link) == switchIndex))
+    return records.values().stream()
+        .filter(record ->
+            record.demand().source() == switchIndex
+                || record.paths().stream()
+                    .flatMapToInt(path -> Arrays.stream(path.links()))
+                    .anyMatch(link -> inventory.getTarget(link) == switchIndex))
         .count();
   }
 

@@ -215,11 +215,6 @@ final class RecordStore {
     return record == null ? null : record.decode();
   }
 
-  boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
-    EncodedRecord record = viewRecord(slot, new EncodedRecord());
-    return record != null && record.usesAny(sources, links);
-  }
-
   int findSlot(String id) {
     return findSlotWithSameId(hashId(id), lookupKey);
   }

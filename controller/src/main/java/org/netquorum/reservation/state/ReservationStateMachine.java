@@ -6,7 +6,6 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
@@ -187,11 +186,6 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public ReservationIndex getIndex() {
     return state.getIndex();
-  }
-
-  @Override
-  public boolean usesAny(int slot, IntPredicate sources, IntPredicate links) {
-    return state.store.usesAny(slot, sources, links);
   }
 
   /** Returns the records with a path across one of the directed {@code links}, in slot order. */

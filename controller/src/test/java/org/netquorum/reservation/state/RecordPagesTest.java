@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.ref.Reference;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -92,26 +91,6 @@ class RecordPagesTest {
       Reference.reachabilityFence(readers);
     }
     assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
-  }
-
-  @Test
-  void usesAnyFindsTheSourceAndTheLinksOfEveryPath() {
-    changeRecords(2000);
-    for (int slot : expected.keySet()) {
-      ReservationRecord record = getRecord(slot);
-      assertTrue(
-          pages
-              .viewRecord(slot, new EncodedRecord())
-              .usesAny(source -> source == record.demand().source(), _ -> false));
-      List<Integer> testedLinks = new ArrayList<>();
-      assertFalse(
-          pages
-              .viewRecord(slot, new EncodedRecord())
-              .usesAny(_ -> false, link -> !testedLinks.add(link)));
-      assertEquals(
-          record.paths().stream().flatMap(path -> Arrays.stream(path.links()).boxed()).toList(),
-          testedLinks);
-    }
   }
 
   private ReservationRecord getRecord(int slot) {

@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -112,7 +114,9 @@ class ReplicaStateTest {
           return record != null
               && record.getAwaitedRevision() != 0
               && record.hasRetiringBandwidth()
-              && record.usesAny(_ -> false, links::contains);
+              && record.decode().paths().stream()
+                  .flatMapToInt(path -> Arrays.stream(path.links()))
+                  .anyMatch(links::contains);
         })
         .boxed()
         .toList();
@@ -175,6 +179,7 @@ class ReplicaStateTest {
     assertEquals(expected.store.size.getHeapBytes(), actual.store.size.getHeapBytes());
     assertEquals(expected.findFreeSlot(), actual.findFreeSlot());
     for (int link = 0; link < 2 * DecisionFixture.LINK_COUNT; link++) {
+      assertEquals(findSlotsOnLink(expected, link), findIndexedSlots(actual, link));
       assertEquals(
           expected.getBookings().getFreeMbps(link), actual.getBookings().getFreeMbps(link));
       assertEquals(
@@ -190,5 +195,24 @@ class ReplicaStateTest {
           expected.findIdWithSameMatch(record.demand()),
           actual.findIdWithSameMatch(record.demand()));
     }
+  }
+
+  private static BitSet findSlotsOnLink(ReplicaState state, int link) {
+    BitSet slots = new BitSet();
+    state
+        .store
+        .copyRecords()
+        .filter(record ->
+            record.paths().stream()
+                .flatMapToInt(path -> Arrays.stream(path.links()))
+                .anyMatch(other -> other == link))
+        .forEach(record -> slots.set(record.slot()));
+    return slots;
+  }
+
+  private static BitSet findIndexedSlots(ReplicaState state, int link) {
+    BitSet slots = new BitSet();
+    state.getIndex().forEachOnLink(link, slots::set);
+    return slots;
   }
 }
