@@ -52,6 +52,9 @@ final class TrafficModel {
     boolean hasChangedAllFlows;
     boolean isQueued;
 
+    /** Until a flow with several labels arrives, a port and a label identify one flow. */
+    boolean hasHadStack;
+
     SwitchTraffic(EmulatedSwitch device) {
       this.device = device;
     }
@@ -145,7 +148,10 @@ final class TrafficModel {
   /** Marks the flows that a rule without a meter may take: none for a sentinel or a probe rule. */
   private void markRule(EmulatedSwitch device, FlowRule rule) {
     SwitchTraffic traffic = markSwitch(device);
-    if (rule.match.hasField(Field.MPLS_LABEL)) {
+    int reverseLink = device.ports.findLink((int) rule.match.getValue(Field.IN_PORT));
+    if (rule.match.hasField(Field.MPLS_LABEL) && reverseLink >= 0 && !traffic.hasHadStack) {
+      changedFlows.add((long) (reverseLink ^ 1) << LINK_SHIFT | rule.getInLabel());
+    } else if (rule.match.hasField(Field.MPLS_LABEL)) {
       traffic.changedLabels.add(rule.getInLabel());
     } else if (rule.match.getValue(Field.ETHER_TYPE) == OpenFlow.ETHER_TYPE_MPLS
         || (!rule.match.hasField(Field.ETHER_TYPE)
@@ -208,6 +214,7 @@ final class TrafficModel {
     }
     Packet packet = new Packet().setField(Field.IN_PORT, inventory.getTargetPort(getLink(flow)));
     if ((flow & IS_STACK) != 0) {
+      traffic.hasHadStack = true;
       packet.pushLabel(0);
     }
     if (getLabel(flow, 1) != 0) {

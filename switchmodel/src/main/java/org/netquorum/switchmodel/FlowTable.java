@@ -3,6 +3,7 @@ package org.netquorum.switchmodel;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -18,21 +19,32 @@ final class FlowTable {
   private static final int MAX_MEAN_GROUP_SIZE = 128;
   private static final long COOKIE_PREFIX_MASK = 0xffffL << 48;
 
-  /** The rules of one table that have the same masks as {@code example}. */
+  /** The rules of one table that have the same masks and ethertype as {@code example}. */
   private static final class Subtable {
     final int tableId;
+
+    /** 0 if the rules match any. */
+    final int etherType;
+
     final FlowMatch example;
     int ruleCount;
 
+    /** An upper bound, which a removal does not lower. */
+    int maxPriority;
+
     Subtable(FlowRule rule) {
       tableId = rule.tableId;
+      etherType = (int) rule.match.getValue(Field.ETHER_TYPE);
       example = rule.match;
     }
   }
 
   private final Object2ObjectOpenHashMap<FlowMatch, FlowRule> rulesByMatch =
       new Object2ObjectOpenHashMap<>(4);
+
+  /** By descending {@code maxPriority}. */
   private final List<Subtable> subtables = new ArrayList<>(4);
+
   private int ruleCount;
 
   /** By the prefix of the cookie, with the table id in the low bits. */
@@ -51,7 +63,12 @@ final class FlowTable {
   /** Adds a rule; its table must hold none with the same match and priority. */
   void addRule(FlowRule rule) {
     rule.next = rulesByMatch.put(rule.match, rule);
-    getSubtable(rule).ruleCount++;
+    Subtable subtable = getSubtable(rule);
+    subtable.ruleCount++;
+    if (rule.priority > subtable.maxPriority) {
+      subtable.maxPriority = rule.priority;
+      subtables.sort(Comparator.comparingInt(each -> -each.maxPriority));
+    }
     addToGroup(rule);
     ruleCounts.addTo(createCountKey(rule), 1);
     if (++ruleCount > MAX_MEAN_GROUP_SIZE * cookieGroups.size()) {
@@ -106,8 +123,13 @@ final class FlowTable {
   /** Returns the highest-priority rule of the table that {@code packet} matches. */
   @Nullable FlowRule matchPacket(int tableId, Packet packet, Lookup lookup) {
     FlowRule best = null;
+    long etherType = packet.getField(Field.ETHER_TYPE);
     for (Subtable subtable : subtables) {
-      if (subtable.tableId != tableId) {
+      if (best != null && best.priority >= subtable.maxPriority) {
+        break;
+      }
+      if (subtable.tableId != tableId
+          || (subtable.etherType != 0 && subtable.etherType != etherType)) {
         continue;
       }
       FlowRule rule = rulesByMatch.get(subtable.example.applyMasks(packet));
@@ -175,7 +197,9 @@ final class FlowTable {
 
   private Subtable getSubtable(FlowRule rule) {
     for (Subtable subtable : subtables) {
-      if (subtable.tableId == rule.tableId && subtable.example.hasSameMasks(rule.match)) {
+      if (subtable.tableId == rule.tableId
+          && subtable.etherType == rule.match.getValue(Field.ETHER_TYPE)
+          && subtable.example.hasSameMasks(rule.match)) {
         return subtable;
       }
     }
