@@ -14,3 +14,6 @@ A run has four steps, each finished on all controllers before the next. An unkno
 An owner passes the rule through its reconciler, since an audit would otherwise delete it during the run.
 
 Delay is not estimated. The control connections' round trips vary by more than most links' delays, and an invented value would become a promise.
+
+**Measured** on a local cluster of 3 controllers with 5,000 switches, on 4 busy cores. From an empty inventory, three calls each found all 20,000 links, in 2.7 to 3.8 s, and `topology load` accepted the file.
+With the whole inventory a call took 1.8 to 2.4 s and found none. Two calls soon after a restart skipped 75 and 50 switches, probably those that were changing owners; on a settled cluster none was skipped.

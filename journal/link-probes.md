@@ -39,3 +39,18 @@ The Java client merged watch messages by a key that was the link without `state`
 Each controller has one ordered set of timers and three queues with fixed rates. A port has one pending step, and a carrier loss cancels it. In `SwitchProberTest`, 40,000 events/s on
 2,000 ports cause 500 probes/s instead of 20,000, and all ports are verified 4 s after the storm. An idle port sends 24 frames in ten minutes.
 
+## Cost
+
+A local cluster of 3 controllers with 5,000 switches and 20,000 links, on 4 cores of a machine with a load average near 30. These are single runs, in the order listed, and the new build has the other changes of 0.4.0 too,
+such as the emulator's tables, so the differences are upper bounds for the probes.
+
+| | 0.3.0 | With probes |
+|---|---|---|
+| `local up`, until all links are usable | 22.6 s, 22.1 s | 34.9 s, 34.7 s, 30.3 s; it now writes 60,000 static rules |
+| After killing all controllers: ready | 8.0 s | 9.1 s, 8.3 s |
+| The same: all links usable | 23.0 s | 33.5 s, 28.5 s |
+| Idle controllers | 0.89 cores | 0.90 cores |
+| The same with the emulators | 1.34 cores | 1.49 cores |
+
+After the restarts, the first status in which 99% of the links were fresh had no pending link either, so the time goes into taking over the switches, not into probing.
+I did not find out which part of the takeover has become slower; the listings now include the static rules.
