@@ -31,3 +31,5 @@ An access port stays booked while its reservation is `DOWN` for the same reason.
 - **A link's port as `in_port` is a fault, not a refusal.** The documented way to take traffic that another writer sends over a link needs it, and a fault also covers a link that is added later.
 
 A search pays nothing for tables while no switch has an attribute or a learned limit. The applier always counts, at one more random memory access per hop; that cost was not measured by itself.
+
+**Found by the simulator.** With small declared tables, 4 of 140 seeds had a switch with one meter above `max_meters`. The bookings were right, but the owner did not count an unused meter as one that becomes free while its deletion waited for the flow cache, and so sent the next addition at once. It now waits.

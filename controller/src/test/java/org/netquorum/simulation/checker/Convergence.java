@@ -104,7 +104,7 @@ public final class Convergence {
           || status.getFreshLinkCount() != dataPlane.getLinkCount()
           || status.getPendingLinkCount() != 0
           || status.getDownLinkCount() > 0
-          || !status.getProblemsList().stream().allMatch(problem -> problem.contains("DOWN"))) {
+          || !status.getProblemsList().stream().allMatch(Convergence::isExpectedProblem)) {
         return Optional.of("the status is " + status);
       }
       reconciledCount += status.getReconciledSwitchCount();
@@ -112,6 +112,12 @@ public final class Convergence {
     return reconciledCount == dataPlane.getSwitches().size()
         ? Optional.empty()
         : Optional.of(reconciledCount + " switches are reconciled");
+  }
+
+  /** The ports in the matches of a workload are tags, which the simulated switches do not list. */
+  private static boolean isExpectedProblem(String problem) {
+    return problem.contains("DOWN")
+        || problem.startsWith("access ports of reservations that are down or absent");
   }
 
   private Optional<String> findReservationProblem() {
