@@ -1,6 +1,5 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.runtime.Scheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntSupplier;
 import org.netquorum.inventory.Inventory;
@@ -15,15 +14,12 @@ final class SwitchLimits {
   /** A switch with a backlog gets this fraction of the base window, as a late window does. */
   private static final int BACKLOG_LIMIT_DIVISOR = 8;
 
-  final UnconfirmedPaths unconfirmedPaths;
-
   private final SwitchStateTable switchStates;
   private final IntSupplier windowSize;
   private final Int2ObjectOpenHashMap<BlockedReserves> reservesBySwitch =
       new Int2ObjectOpenHashMap<>();
 
-  SwitchLimits(SwitchStateTable switchStates, Scheduler clock, IntSupplier windowSize) {
-    unconfirmedPaths = new UnconfirmedPaths(clock, windowSize);
+  SwitchLimits(SwitchStateTable switchStates, IntSupplier windowSize) {
     this.switchStates = switchStates;
     this.windowSize = windowSize;
   }

@@ -43,7 +43,7 @@ public final class WriteDispatcher implements DecisionListener {
     this.context = context;
     lastAttemptId = random.nextInt();
     explainer = new RefusalExplainer(context.stateThread(), context.longSearches());
-    switchLimits = new SwitchLimits(context.planner().getSwitchStates(), context.stateThread(), () -> windowSize);
+    switchLimits = new SwitchLimits(context.planner().getSwitchStates(), () -> windowSize);
 
     // Releases relieve an overload, so other writes cannot take their window.
     context.searches().addWindow(WorkClass.RELEASE, () -> windowSize);

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.request;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Map;
 import java.util.Objects;
@@ -25,9 +23,6 @@ final class WritePermit {
     record None() implements Limit {}
 
     record Window(long entryNanos) implements Limit {}
-
-    @SuppressWarnings("ArrayRecordComponent")
-    record Path(int[] switches, long entryNanos) implements Limit {}
 
     record Switch(int switchIndex) implements Limit {}
   }
@@ -95,19 +90,6 @@ final class WritePermit {
     } else {
       moveToSwitchLimit(switchLimits::hasBacklog);
     }
-    if (limit instanceof Limit.Window(long entryNanos)) {
-      PathVersion path = record.getCurrentPath();
-      int[] switches =
-          IntStream.concat(
-                  IntStream.of(record.demand().source()),
-                  Arrays.stream(path == null ? new int[0] : path.links())
-                      .map(context.state().getInventory()::getTarget))
-              .toArray();
-      if (switchLimits.unconfirmedPaths.tryAddPath(switches)) {
-        context.searches().endWork(workClass, entryNanos, /* isCompleted= */ true);
-        limit = new Limit.Path(switches, context.stateThread().getNanos());
-      }
-    }
   }
 
   void endInstallation() {
@@ -122,7 +104,7 @@ final class WritePermit {
    * that several writes share.
    */
   void checkProgress(long ageNanos, IntSet slotKeys) {
-    if (!(limit instanceof Limit.Window || limit instanceof Limit.Path) || ageNanos <= InFlightWindow.TARGET_LATENCY_NANOS / 2) {
+    if (!(limit instanceof Limit.Window) || ageNanos <= InFlightWindow.TARGET_LATENCY_NANOS / 2) {
       return;
     }
     if (findAwaitedSwitch(context::isUnreachable) >= 0 || sharesSlot(slotKeys)) {
@@ -142,8 +124,6 @@ final class WritePermit {
       case Limit.None _ -> {}
       case Limit.Window(long entryNanos) ->
           context.searches().endWork(workClass, entryNanos, isCompleted, flowCacheDelayNanos);
-      case Limit.Path(int[] switches, long entryNanos) ->
-          switchLimits.unconfirmedPaths.removePath(switches, entryNanos, isCompleted, flowCacheDelayNanos);
       case Limit.Switch(int switchIndex) -> switchLimits.addReserves(switchIndex, client, -1);
     }
   }
