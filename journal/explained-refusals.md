@@ -10,3 +10,11 @@ the shortest path that avoids the list so far. Each is on a real path, and a sho
 
 **Dry runs pass the leader.** Checking at the origin would repeat every rule of admission, and miss those added later. A dry run is an ordinary attempt whose decision holds only its outcome:
 no record, history entry or fence. It costs one commit, and is linearizable.
+
+**Measured** over HTTP with 3 controllers on 4 cores, 3,000 switches and 40,000 reservations, 200 sequential calls each. All had their path or figures. The commit dominates.
+
+| Call | p50, ms | Maximum, ms |
+|---|---:|---:|
+| Dry run with a path | 8.6 | 45 |
+| `NO_PATH` with `min_delay_us` | 9.0 | 56 |
+| `NO_CAPACITY` for 4,000,000 Mbit/s | 8.4 | 22 |

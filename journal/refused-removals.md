@@ -18,6 +18,10 @@ and gives the refusal. The leader logs the slots that it moved or left without a
 
 **Costs.** The moves are not paced like a restoration, so the switches get them at once, as after a forced burst of resizes. Each side copies the state once, which shares its pages.
 The plan is greedy in slot order, and keeps the old paths booked as make before break requires. It can therefore refuse a change for which another order would fit.
+With table limits, all moves also need their second meter and egress rule at the same time, where a restoration could take turns.
+
+**Measured** over HTTP, once, with 3 controllers on 4 cores, 3,000 switches and 40,000 reservations. For the busiest switch, which 9,096 reservations cross, the dry run took 529 ms and then 308 ms,
+and the removal 1,173 ms. All were installed on their detours about 6 s later.
 
 **A trap.** Path finders are cached by inventory revision. The simulated inventory has a revision that a real one may get later, so it must never reach that cache.
 A removal uses the indexed finder of the current inventory with its links masked; only changed delays need a finder of their own.

@@ -33,6 +33,9 @@ Sizes are computed for 1.9 million entries in one copy of the state.
 | A sorted array per 5 s | 16 | 180 binary searches per lookup |
 | Immutable generations of 30 s or 60,000 entries, with a bucket index | 17 | Chosen. About 32 independent lookups. A snapshot and a new leader share the closed generations, in their stored form |
 
+Measured with 1.9 million entries on a loaded host: a lookup that misses takes about 4 us, closing a generation at most 8 ms, capturing a snapshot 3 to 6 ms, and the snapshot has 30.4 MB.
+A reserve makes two lookups at the leader, so a full memory costs about a sixth of the admission thread at 20,000 writes/s, and an empty one nothing. A filter over all generations would lower that; not built.
+
 ## Shares
 
 A fixed share per token wastes the memory on a cluster with one busy application, and a pure pool lets one token refuse all others. So two thirds are a pool, and the last third

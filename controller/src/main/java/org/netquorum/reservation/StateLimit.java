@@ -10,6 +10,7 @@ import org.netquorum.model.Member;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.RequestMemory;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.wire.Heap;
@@ -45,6 +46,13 @@ public final class StateLimit {
   /** Returns a line for the status while the state is nearly full. */
   public Optional<String> findProblem() {
     return isNearlyFull() ? Optional.of(describeReservations()) : Optional.empty();
+  }
+
+  /** Returns the used part of the shared request memory. Approximate off the state thread. */
+  public double getRequestMemoryRatio() {
+    RequestMemory memory = state.getState().getRequestMemory();
+    int capacity = getBudget().getRequestMemoryCapacity(memory.getLimits());
+    return memory.getEntryCount() / Math.max(1.0, RequestMemory.computeSharedCount(capacity));
   }
 
   /** See {@link MemoryBudget#canAddPath}. */

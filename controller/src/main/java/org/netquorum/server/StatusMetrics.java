@@ -87,6 +87,8 @@ final class StatusMetrics {
     Gauge.builder("netquorum_writes_queued", manager::getQueuedWriteCount).register(registry);
     Gauge.builder("netquorum_reservation_limit", manager.getStateLimit()::getReservationLimit)
         .register(registry);
+    Gauge.builder("netquorum_request_memory_ratio", manager.getStateLimit()::getRequestMemoryRatio)
+        .register(registry);
     ReservationCounters counters = manager.getCounters();
     for (ReservationCounters.Counter counter : ReservationCounters.Counter.values()) {
       FunctionCounter.builder(

@@ -116,6 +116,7 @@ class RequestMemoryScenariosTest {
     cluster.await(
         submit(BUSY_TOKEN, false, false, createRequest(Request.Kind.RESERVE, "plain", 14, 10, 0)));
     assertEquals(SHARED_COUNT, getMemory().getEntryCount());
+    assertEquals(1.0, cluster.replicas.getFirst().manager.getStateLimit().getRequestMemoryRatio());
 
     for (long tokenId : new long[] {TOKEN, 3, 4}) {
       assertEquals(GUARANTEED_COUNT, fillMemory(tokenId));

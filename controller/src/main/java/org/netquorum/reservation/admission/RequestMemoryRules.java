@@ -45,12 +45,12 @@ final class RequestMemoryRules {
       return true;
     }
     int capacity = pending.getMemoryBudget().getRequestMemoryCapacity(memory.getLimits());
-    int guaranteedCount = capacity / 3;
+    int sharedCount = RequestMemory.computeSharedCount(capacity);
     int totalCount = memory.getEntryCount() + addedCount;
-    return totalCount <= capacity - guaranteedCount
+    return totalCount <= sharedCount
         || (totalCount <= capacity
             && memory.getEntryCount(pending.proposal.getTokenId()) + addedCount
-                <= guaranteedCount / (2 * Math.max(1, tokenCount.getAsInt())));
+                <= (capacity - sharedCount) / (2 * Math.max(1, tokenCount.getAsInt())));
   }
 
   /** Call it before a history entry, which could evict one that the start of the clock imports. */

@@ -50,6 +50,11 @@ public final class RequestMemory {
     load(original.captureOpenState().build());
   }
 
+  /** Returns the part of {@code capacity} that any token may fill. */
+  public static int computeSharedCount(int capacity) {
+    return capacity - capacity / 3;
+  }
+
   public RequestLimits getLimits() {
     return limits;
   }
