@@ -59,13 +59,36 @@ current tables are the worst case.
 
 A sampled trace would have to fall into the few milliseconds between the reply and the end of the round. Each trace instead carries the time at which the
 cache took its ingress rule, and `check` compares that with the first `INSTALLED` reply, so any later trace is evidence. In the simulator,
-`InstalledDelivery` traces at the reply itself; `SeededBugTest` has the bug.
+`InstalledDelivery` traces at the reply itself; `SeededBugTest` has the bug. With `flow_cache_lag_ms` 0, 10,000 extra flows and a controller that
+only waits for that lag, `check` flagged 566 of 960 traces, but caught a lost packet in only 1 of 2,940. With the default lag it flagged none of 29,951.
 
 ## Port counters
 
 The old traffic model followed rules with an exact port and label, which segments lack. Now a flow is a link and its upper two labels, and one
 packet per changed flow runs through the pipeline. To find the flows of a changed rule, each tick scans the keys of that switch's flows; an index by
 label would have added a list per flow.
+
+## Cost
+
+Whole builds, 3 controllers and one emulator on 4 cores of a shared machine, `--rule-limit 2000`, and the busiest switch fails. CPU is the emulator's during
+`bench`. Each figure is one run, and only the runs with 600 switches alternated.
+
+| Network | Build | CPU s | Live heap MB | Restored p50 / p99 ms |
+|---|---|---|---|---|
+| 600 switches, 8,000 reservations | 0.3.0 | 10.5, 11.2 | 43 | 1,028 / 1,413; 1,085 / 1,612 |
+| | The model, with static rules and probes | 11.3, 10.5 | 47 | 1,090 / 1,606; 1,355 / 1,928 |
+| 2,000 switches, 20,000 reservations, 137,000 rules, a history | 0.3.0 | 28.6 | 94 | 2,061 / 3,199 |
+| | The commit before the model | 27.9 | 94 | 2,138 / 3,578 |
+| | The first model, under a profiler | 38.0 | 99 | 4,016 / 5,751; 1,848 paths repaired first |
+| | With distinct labels and static rules | 32.9 | 98 | 2,746 / 5,239 |
+| | With probes and the two changes below | 33.3 | 105 | 2,191 / 5,693; 422 repaired first |
+
+The guess that scanning a switch's flows is cheap was wrong: the traffic model had 27% of the Java samples, because a changed label rerouted its flows on
+every link of the switch. A rule with a port and a label now names its one flow, unless the switch has seen a stack. A lookup also skips subtables by
+ethertype and priority. The two were not measured apart.
+
+The tail of the larger run is unexplained. It saturates the 4 cores, and the rule limit carries over only 5 ms of permits, so a slower event loop
+lowers the rate of the busiest switch. That is a guess; it needs a run with spare cores.
 
 ## Test views
 
