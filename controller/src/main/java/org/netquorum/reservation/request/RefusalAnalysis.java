@@ -66,6 +66,10 @@ final class RefusalAnalysis {
           case PathResult.Found(int[] pathLinks) -> pathLinks;
           case null, default -> new int[0];
         };
+    return findTransitShortage(links);
+  }
+
+  private @Nullable String findTransitShortage(int[] links) {
     PathRequirement path = search.getRequirement();
     return Arrays.stream(links)
         .filter(link -> bookings.hasCapacity(link, path.bandwidthMbps(), path.heldPaths()))
@@ -178,7 +182,11 @@ final class RefusalAnalysis {
     blockingLinks.forEach(link -> details.addBlockingLinks(encodeLink(link)));
     String message = describeMissingCapacity() + "; at most " + fittingMbps + " Mbit/s fit";
     if (!blockingLinks.isEmpty() && transitShortage == null && endpointShortage == null) {
-      message += ", limited by " + describeLink(blockingLinks.iterator().nextInt());
+      String shortage = findTransitShortage(blockingLinks.toIntArray());
+      message +=
+          shortage == null
+              ? ", limited by " + describeLink(blockingLinks.iterator().nextInt())
+              : ", since " + shortage;
     }
     return new ApiException(Reason.NO_CAPACITY, message).withDetails(details.build());
   }
