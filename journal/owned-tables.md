@@ -16,7 +16,7 @@ A rule was also one label and one port, so nothing else could be written, and a 
 
 ## Decisions
 
-**Reservation rules stay where they were.** Per-hop rules remain a kind of path, so their bytes are those of 0.3.0. The upgrade adds static rules, and changes no rule that carries traffic.
+**Reservation rules stay where they were.** Per-hop rules remain a kind of path, so their keys are those of 0.3.0. The upgrade adds static rules, and needs no second entry for a rule that carries traffic.
 
 **One drop rule for all MPLS**, at 39900.
 
@@ -51,13 +51,14 @@ This gives up two things that 0.3.0 did: it kept unused foreign meters in the ra
 Open vSwitch 3.1 with the userspace datapath, four bridges and three controllers, on four cores that two other test clusters shared.
 
 **Upgrade.** The real release 0.3.0 installed one reservation. Its source had five foreign rules: a default rule at priority 0, a VLAN filter, a rule with a foreign meter 500 and `goto_table:1`, an MPLS rule at priority 9, and a rule in table 1.
-Six streams of 70 frames/s ran while all controllers stopped, 0.4.0 started on their data directories, and `move-foreign-rules` ran. Three runs:
+Six streams of 70 frames/s ran while all controllers stopped, 0.4.0 started on their data directories, and `move-foreign-rules` ran. Four runs, all before the change to swaps below:
 
 | Run | Stop until static rules | Reserved frames | Foreign frames | Filtered frames and unknown labels |
 |---|---|---|---|---|
 | 1 | 14.6 s | 2,029 of 2,029 | 6,098 of 6,098 | 0 of 3,509 |
 | 2 | 18.2 s | 2,265 of 2,265 | 6,791 of 6,791 | 0 of 3,845 |
 | 3, with link probes | 16.6 s | 1,906 of 1,906 | 5,713 of 5,713 | 0 of 3,649 |
+| 4, kernel datapath | 9.0 s | 1,443 of 1,443 | 4,329 of 4,329 | 0 of 2,702 |
 
 No frame was modified, the foreign meter stayed, and the ingress rule was not rewritten. `DatapathContract.upgradeAndMoveOfSharedTablesLoseNoFrameAndNoForeignRule` repeats this from the tables of 0.3.0, without its program.
 
@@ -70,6 +71,13 @@ No frame was modified, the foreign meter stayed, and the ingress rule was not re
 | 20,000 | over 8 s, the timeout of the forwarded call | 3.5 s |
 
 I suspected that Open vSwitch serves an exact cookie from its cookie index, and so compares every rule with cookie 0 at each deletion. The last row agrees, but I did not profile the switch. The first two rows are within the noise of the shared cores.
+
+## Swaps dropped frames with two tags
+
+I had assumed that the actions of 0.3.0 could stay byte for byte. Then both QinQ tests failed on the kernel datapath, with 0 of 14 and 0 of 15 frames, and I first blamed a switch restart in the test before.
+A path from the real 0.3.0 delivered 76 of 76 such frames, also after the upgrade. Its datapath flow at the transit switch had no MPLS action at all: both links had the label 16, as in every earlier test.
+Links now get different labels, which exposed a swap that Linux 6.1 does not execute on a frame with two tags. So 0.3.0 has the same rules and presumably the same loss wherever two labels differ.
+A swap now detaches the tags as a pop does, and both tests pass. The upgrade therefore overwrites each transit and binding-label rule on Open vSwitch once, in place.
 
 ## Limits that remain
 

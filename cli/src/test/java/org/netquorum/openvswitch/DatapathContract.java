@@ -467,7 +467,8 @@ abstract class DatapathContract {
     reservePath("reserved", 1, VLAN_7_TO_H2);
     Map<FrameStream, String> hostsByStream = new HashMap<>();
     runWhileControllersArePaused(() -> {
-      // Release 0.3.0 wrote today's reservation rules, and this one static rule.
+      LegacyTables.revertTransitRules(network, "s2");
+      // Release 0.3.0 had only this static rule.
       SWITCHES.forEach(
           id -> network.runOfctl(id, "del-flows %s %s/-1".formatted(id, STATIC_COOKIE)));
       network.runOfctl(
@@ -508,6 +509,7 @@ abstract class DatapathContract {
   void assertForeignRulesSurviveAndMove(Map<FrameStream, String> hostsByStream) throws Exception {
     List<String> rules = network.listRules("s1");
     waitUntilReported("s1", "4 rules of other writers");
+    waitUntil(() -> network.listFlows("s2").toString(), text -> text.contains("clone(decap())"));
     waitUntil(
         () -> network.listStaticRules("s4").toString(), text -> text.contains("goto_table:100"));
     FrameStream anyStream = hostsByStream.keySet().iterator().next();
@@ -536,6 +538,7 @@ abstract class DatapathContract {
 
   @Test
   void tablesOfTheFirstReleaseAreConvertedWithoutLosingOrMisdeliveringAFrame() throws Exception {
+    setOverlapSupport(true);
     reservePath("wide", 1, TO_H3);
     reservePath("narrow", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
     List<String> currentRules = network.listAllRules();

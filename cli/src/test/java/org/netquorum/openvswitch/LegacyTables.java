@@ -14,6 +14,16 @@ final class LegacyTables {
 
   private LegacyTables() {}
 
+  /** Gives the transit rules of a bridge the actions of release 0.3.0, which kept the tags. */
+  static void revertTransitRules(DiamondNetwork network, String switchId) {
+    for (String rule : network.listFlows(switchId)) {
+      network.runOfctl(
+          switchId,
+          "add-flow %s '%s'"
+              .formatted(switchId, rule.replaceFirst("push:.*pop:NXM_OF_VLAN_TCI\\[],", "")));
+    }
+  }
+
   /** No controller may be running, since it would repair the tables meanwhile. */
   static void revertTables(DiamondNetwork network, String switchId) {
     var rules = network.listFlows(switchId);

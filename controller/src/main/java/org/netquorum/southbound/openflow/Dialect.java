@@ -5,8 +5,8 @@ public enum Dialect {
   STANDARD,
 
   /**
-   * The Linux datapath drops a VLAN-tagged packet at an MPLS push or pop, so Nicira actions remove
-   * the tags before that action and restore them after it.
+   * The Linux datapath drops a VLAN-tagged packet at an MPLS push or pop, and one with two tags at
+   * a swap, so Nicira actions remove the tags before that action and restore them after it.
    */
   OPEN_VSWITCH;
 

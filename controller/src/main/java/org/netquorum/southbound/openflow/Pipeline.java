@@ -125,18 +125,16 @@ public record Pipeline(Dialect dialect, int handoffTable) {
     if (isOpenVSwitch && match.inPort() == 0) {
       actions.add(NiciraActions.CLEAR_IN_PORT);
     }
+    if (isOpenVSwitch) {
+      // The datapath restores the tags only after the change of the label. A push flushes by
+      // itself.
+      addWithoutTags(match.isMpls() ? NiciraActions.FLUSH_CHANGES : PUSH_LABEL, actions);
+    } else if (!match.isMpls()) {
+      actions.add(PUSH_LABEL);
+    }
     if (outLabel == 0) {
-      if (isOpenVSwitch) {
-        // The datapath then restores the tags only after the pop.
-        addWithoutTags(NiciraActions.FLUSH_CHANGES, actions);
-      }
       actions.add(POP_LABEL);
     } else {
-      if (!match.isMpls() && isOpenVSwitch) {
-        addWithoutTags(PUSH_LABEL, actions); // The first push flushes by itself.
-      } else if (!match.isMpls()) {
-        actions.add(PUSH_LABEL);
-      }
       Collections.addAll(actions, new Action.SetLabel(outLabel), SET_RESERVED_QUEUE);
     }
     actions.add(new Action.Output(outPort == match.inPort() ? Action.Output.IN_PORT : outPort));
@@ -158,7 +156,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   /**
    * Returns the listed {@code rule} of a reservation at today's priority. If its actions are those
-   * of release 0.1.0 or of another dialect, they are replaced by today's.
+   * of an earlier release or of another dialect, they are replaced by today's.
    */
   public FlowRule convertRule(FlowRule rule) {
     FlowRule converted =
