@@ -15,3 +15,14 @@ Inventory checks now look only at the listed elements, and find reservations thr
 - **The graph revision is in the snapshot.** Deriving it from the revision at a load would differ from the one under which the routing index is cached, and no listener would rebuild that index.
 - **Clearing.** An omitted value is kept, JSON `null` already means omitted, and 0 is a valid lag and limit. Negative sentinels would not work for lists. So `clear` names the attributes to unset.
 - **Access ports merge by port, risk groups are replaced.** A file that lists one port must not silently remove the capacity of the others.
+
+## Lists in files
+
+`topology convert` on 38 hand-written files found four silent misreads. All came from the parsers' flat fields, in which a list is several keys.
+
+| File | Result | Now |
+|---|---|---|
+| A list in `node_default` or `edge_default` | Applied key by key: `["own"]` under the default `["x", "y"]` became `own, y`, and a GML default kept only its first element | An element takes or leaves the whole list |
+| A GML access port without a capacity, before a complete one | The second overwrote the first | A repeated name starts the next element, so the first is refused |
+| `['a', 'b']` as text, which is how Python users get a list into GraphML | The risk groups `['a'` and `'b']` | Refused. Parsing it would need Python's and JSON's quoting |
+| `access_port`, `max_rule`, `flow_cache_lag`, `risk_group` | Ignored, so the limit stayed unset | Refused, like the keys that resemble a capacity |

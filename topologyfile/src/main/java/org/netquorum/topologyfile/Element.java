@@ -68,10 +68,21 @@ final class Element {
 
   /** Adds the value unless this element has one for {@code key}. */
   void addDefault(String key, String value) throws InvalidFileException {
-    if (!values.containsKey(Attribute.find(key))
-        && otherFields.stream().noneMatch(field -> field.key().equals(key))) {
-      addValue(key, value, false);
+    addDefaults(List.of(new Field(key, value)));
+  }
+
+  /** Adds the attributes that this element lacks. A list is one attribute, and so never merged. */
+  void addDefaults(List<Field> defaults) throws InvalidFileException {
+    for (Field field : defaults.stream().filter(field -> !hasValue(field.key())).toList()) {
+      addValue(field.key(), field.value(), false);
     }
+  }
+
+  private boolean hasValue(String key) {
+    String name = InventoryAttributes.getAttributeName(key);
+    return values.containsKey(Attribute.find(key))
+        || otherFields.stream()
+            .anyMatch(field -> InventoryAttributes.getAttributeName(field.key()).equals(name));
   }
 
   /** Data frames write NaN for absent values. */

@@ -6,6 +6,8 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.netquorum.api.AccessPort;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
@@ -18,10 +20,27 @@ import org.netquorum.topologyfile.Element.Field;
  */
 final class InventoryAttributes {
   private static final long MAX_PORT = 0xffffff00L;
+  private static final Set<String> LIST_NAMES = Set.of("accessports", "riskgroups", "clear");
+  private static final Pattern BRACKETED_TEXT = Pattern.compile("[\\[({].+[\\])}]", Pattern.DOTALL);
+
+  // Keys that resemble an attribute. Ignoring one would leave its limit unset.
+  private static final Pattern ACCESS_PORT_KEY = Pattern.compile("^access port\\b");
+  private static final Pattern TABLE_LIMIT_KEY = Pattern.compile("^max (rule|meter)$");
+  private static final Pattern LAG_KEY = Pattern.compile("^flow cache lag\\b");
+  private static final Pattern RISK_GROUP_KEY = Pattern.compile("^risk group\\b");
 
   private InventoryAttributes() {}
 
+  /** Returns the normalized name of the list that {@code key} belongs to, or else {@code key}. */
+  static String getAttributeName(String key) {
+    String name = Attribute.normalizeKey(key.split("\\.", 2)[0]);
+    return LIST_NAMES.contains(name) ? name : key;
+  }
+
   static void readNode(Element element, Node.Builder node) throws InvalidFileException {
+    element.refuseUnreadField(ACCESS_PORT_KEY, "access_ports");
+    element.refuseUnreadField(TABLE_LIMIT_KEY, "max_rules or max_meters");
+    element.refuseUnreadField(LAG_KEY, "flow_cache_lag_ms");
     element.findInteger(Attribute.MAX_RULES, 0).ifPresent(node::setMaxRules);
     element.findInteger(Attribute.MAX_METERS, 0).ifPresent(node::setMaxMeters);
     element.findInteger(Attribute.FLOW_CACHE_LAG_MS, 0).ifPresent(node::setFlowCacheLagMs);
@@ -33,6 +52,7 @@ final class InventoryAttributes {
   }
 
   static void readLink(Element element, Link.Builder link) throws InvalidFileException {
+    element.refuseUnreadField(RISK_GROUP_KEY, "risk_groups");
     link.addAllRiskGroups(readTexts(element, "risk_groups"))
         .addAllClear(readTexts(element, "clear"));
   }
@@ -41,7 +61,7 @@ final class InventoryAttributes {
   private static List<Field> findFields(Element element, String key) {
     String expected = Attribute.normalizeKey(key);
     return element.getOtherFields().stream()
-        .filter(field -> Attribute.normalizeKey(field.key().split("\\.", 2)[0]).equals(expected))
+        .filter(field -> getAttributeName(field.key()).equals(expected))
         // NetworkX marks a GML list of one element with this value.
         .filter(field -> !field.value().equals("_networkx_list_start"))
         .toList();
@@ -51,7 +71,7 @@ final class InventoryAttributes {
     List<String> texts = new ArrayList<>();
     for (Field field : findFields(element, key)) {
       if (!field.key().contains(".")) {
-        texts.addAll(splitText(field));
+        texts.addAll(splitText(element, field));
       } else if (field.key().matches("[^.]*\\.[0-9]+")) {
         texts.add(field.value());
       } else {
@@ -63,7 +83,11 @@ final class InventoryAttributes {
   }
 
   /** NetworkX writes an empty GML list as the text {@code []}. */
-  private static List<String> splitText(Field field) {
+  private static List<String> splitText(Element element, Field field) throws InvalidFileException {
+    if (BRACKETED_TEXT.matcher(field.value()).matches()) {
+      throw element.createValueException(
+          field, "is a list in brackets; state only its elements, with commas, as in a,b or 10:1000,11:1000");
+    }
     return Arrays.stream(field.value().split(","))
         .map(String::strip)
         .filter(text -> !text.isEmpty() && !text.equals("[]"))
@@ -78,17 +102,20 @@ final class InventoryAttributes {
       String name = Attribute.normalizeKey(field.key().substring(separator + 1));
       if (name.equals("port") || name.equals("capacitymbps")) {
         String parent = field.key().substring(0, separator);
-        if (!parent.equals(previousParent) || isComplete(ports.getLast())) {
+        boolean isPort = name.equals("port");
+        // The elements of a GML list have one key, so only a repeated name separates them.
+        if (!parent.equals(previousParent)
+            || (isPort ? ports.getLast().getPort() != 0 : ports.getLast().hasCapacityMbps())) {
           ports.add(AccessPort.newBuilder());
         }
         previousParent = parent;
-        if (name.equals("port")) {
+        if (isPort) {
           ports.getLast().setPort((int) parseInteger(element, field, 1, MAX_PORT));
         } else {
           ports.getLast().setCapacityMbps(parseInteger(element, field, 0, Integer.MAX_VALUE));
         }
       } else if (separator < 0) {
-        for (String text : splitText(field)) {
+        for (String text : splitText(element, field)) {
           ports.add(parseAccessPort(element, new Field(field.key(), text)));
         }
       } else {

@@ -37,12 +37,13 @@ record ParsedGraph(
 
   private static void addDefaults(Element attributes, String keyPrefix, List<Element> elements)
       throws InvalidFileException {
-    for (Element.Field field : attributes.getOtherFields()) {
-      if (field.key().startsWith(keyPrefix)) {
-        for (Element element : elements) {
-          element.addDefault(field.key().substring(keyPrefix.length()), field.value());
-        }
-      }
+    List<Element.Field> defaults =
+        attributes.getOtherFields().stream()
+            .filter(field -> field.key().startsWith(keyPrefix))
+            .map(field -> new Element.Field(field.key().substring(keyPrefix.length()), field.value()))
+            .toList();
+    for (Element element : elements) {
+      element.addDefaults(defaults);
     }
   }
 }

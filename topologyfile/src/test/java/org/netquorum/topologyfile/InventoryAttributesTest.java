@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.AccessPort;
+import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.config.InvalidFileException;
 
@@ -90,6 +92,59 @@ class InventoryAttributesTest {
     assertEquals(List.of("x, y", "z"), file.topology().getLinks(0).getRiskGroupsList());
   }
 
+  @Test
+  void statedListReplacesTheWholeDefault() throws IOException {
+    Topology topology =
+        readFile(
+                "t.json",
+                """
+                {'graph': {'node_default': {'access_ports': [{'port': 5, 'capacity_mbps': 1}, {'port': 6, 'capacity_mbps': 2}]},
+                           'edge_default': {'risk_groups': ['x', 'y']}},
+                 'nodes': [{'id': 'a', 'accessPorts': '7:3'}, {'id': 'b'}],
+                 'links': [{'source': 'a', 'target': 'b', 'risk_groups': ['z']}]}
+                """)
+            .topology();
+    assertEquals(List.of(7), getAccessPorts(topology.getNodes(0)));
+    assertEquals(List.of(5, 6), getAccessPorts(topology.getNodes(1)));
+    assertEquals(List.of("z"), topology.getLinks(0).getRiskGroupsList());
+  }
+
+  @Test
+  void gmlDefaultKeepsAllElementsOfAList() throws IOException {
+    Topology topology =
+        readFile(
+                "t.gml",
+                """
+                graph [
+                  node_default [ access_ports [ port 5 capacity_mbps 1 ] access_ports [ port 6 capacity_mbps 2 ] ]
+                  edge_default [ risk_groups 'x' risk_groups 'y' ]
+                  node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 ] ]
+                """)
+            .topology();
+    assertEquals(List.of(5, 6), getAccessPorts(topology.getNodes(0)));
+    assertEquals(List.of("x", "y"), topology.getLinks(0).getRiskGroupsList());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          access_ports [ port 5 ] access_ports [ port 6 capacity_mbps 2 ] | `` | needs port and capacity_mbps
+          access_ports [ capacity_mbps 1 ] access_ports [ capacity_mbps 2 port 6 ] | `` | needs port and capacity_mbps
+          `` | risk_groups '[x, y]' | is a list in brackets
+          `` | risk_group 'x' | state it as risk_groups
+          """)
+  void invalidGmlValueIsRefused(String nodeAttributes, String edgeAttributes, String expectedMessage) {
+    String content =
+        "graph [ node [ id 0 %s ] node [ id 1 ] edge [ source 0 target 1 %s ] ]"
+            .formatted(nodeAttributes, edgeAttributes);
+    String message =
+        assertThrows(InvalidFileException.class, () -> readFile("t.gml", content)).getMessage();
+    assertTrue(message.contains(expectedMessage), message);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -103,12 +158,20 @@ class InventoryAttributesTest {
           'access_ports': [10] | is not read
           'access_ports': '10' | PORT:CAPACITY_MBPS
           'clear': [{'name': 'max_rules'}] | must be a list of strings
+          'clear': '[max_rules, max_meters]' | is a list in brackets
+          'access_port': [{'port': 1, 'capacity_mbps': 2}] | state it as access_ports
+          'maxRule': 100 | state it as max_rules
+          'flow_cache_lag_s': 2 | state it as flow_cache_lag_ms
           """)
   void invalidValueIsRefused(String attribute, String expectedMessage) {
     String content = "{'nodes': [{'id': 'a', %s}], 'links': []}".formatted(attribute);
     String message =
         assertThrows(InvalidFileException.class, () -> readFile("t.json", content)).getMessage();
     assertTrue(message.contains(expectedMessage), message);
+  }
+
+  private static List<Integer> getAccessPorts(Node node) {
+    return node.getAccessPortsList().stream().map(AccessPort::getPort).toList();
   }
 
   private static void assertExpected(TopologyFile file) throws IOException {
