@@ -26,4 +26,7 @@ and the removal 1,173 ms. All were installed on their detours about 6 s later.
 **A trap.** Path finders are cached by inventory revision. The simulated inventory has a revision that a real one may get later, so it must never reach that cache.
 A removal uses the indexed finder of the current inventory with its links masked; only changed delays need a finder of their own.
 
+**Late reports.** The plan first used restoration's search unchanged, which falls back to reports above the age bound. That costs nothing for a path that is already broken, but here it gave up a working one:
+with all switches silent for 0.7 s, an unforced removal succeeded in 2 of 2 tries. The planner's view now has no late reports, so that removal gets `STALE_VIEW`, and a forced one leaves those reservations to restoration.
+
 **Older controllers** drop unknown fields, so 0.3.0 would execute a dry run. The fence reply now has `api_version`, and the Java client sends no dry run or unforced removal without it.

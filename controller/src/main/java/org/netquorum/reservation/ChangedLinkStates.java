@@ -4,16 +4,14 @@ import java.util.function.IntPredicate;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 
-/** The view as it would be if the links that {@code isExcluded} selects were down. */
+/**
+ * The view as it would be if the links that {@code isExcluded} selects were down. It omits late
+ * reports: the paths still work, so they must not move to a link that may have failed.
+ */
 record ChangedLinkStates(LinkStateTable view, IntPredicate isExcluded) implements LinkStateTable {
   @Override
   public LinkState getState(int directedLink) {
     return isExcluded.test(directedLink) ? LinkState.DOWN : view.getState(directedLink);
-  }
-
-  @Override
-  public LinkState getReportedState(int directedLink) {
-    return isExcluded.test(directedLink) ? LinkState.DOWN : view.getReportedState(directedLink);
   }
 
   @Override

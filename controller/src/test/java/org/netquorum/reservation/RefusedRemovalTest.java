@@ -165,6 +165,24 @@ class RefusedRemovalTest {
   }
 
   @Test
+  void lateReportsJustifyNoDetour() {
+    reserve("r", 100);
+    cluster.setViewLate(true);
+    cluster.assertRefused(Reason.STALE_VIEW, removeDirectLink(false, false));
+    cluster.setViewLate(false);
+    assertEquals(List.of("r"), cluster.await(removeDirectLink(false, false)).impact().movedIds());
+  }
+
+  @Test
+  void lateReportsJustifyNoDetourInTheSearchOfTheLeader() {
+    var removal = startWithheldRemoval(false);
+    reserve("racing", 400);
+    cluster.setViewLate(true);
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    cluster.assertRefused(Reason.STALE_VIEW, removal);
+  }
+
+  @Test
   void refusalWithManyLongIdsFitsTheTrailers() {
     IntStream.range(0, 200)
         .forEach(index -> cluster.await(cluster.reserve(2, "é".repeat(60) + index, "a", "d", 1)));

@@ -86,7 +86,8 @@ final class InventoryAttributes {
   private static List<String> splitText(Element element, Field field) throws InvalidFileException {
     if (BRACKETED_TEXT.matcher(field.value()).matches()) {
       throw element.createValueException(
-          field, "is a list in brackets; state only its elements, with commas, as in a,b or 10:1000,11:1000");
+          field,
+          "is a list in brackets; state only its elements, with commas, as in a,b or 10:1000,11:1000");
     }
     return Arrays.stream(field.value().split(","))
         .map(String::strip)

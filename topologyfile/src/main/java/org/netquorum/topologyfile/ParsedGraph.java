@@ -40,7 +40,8 @@ record ParsedGraph(
     List<Element.Field> defaults =
         attributes.getOtherFields().stream()
             .filter(field -> field.key().startsWith(keyPrefix))
-            .map(field -> new Element.Field(field.key().substring(keyPrefix.length()), field.value()))
+            .map(field ->
+                new Element.Field(field.key().substring(keyPrefix.length()), field.value()))
             .toList();
     for (Element element : elements) {
       element.addDefaults(defaults);

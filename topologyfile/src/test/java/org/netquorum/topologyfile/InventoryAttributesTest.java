@@ -136,7 +136,8 @@ class InventoryAttributesTest {
           `` | risk_groups '[x, y]' | is a list in brackets
           `` | risk_group 'x' | state it as risk_groups
           """)
-  void invalidGmlValueIsRefused(String nodeAttributes, String edgeAttributes, String expectedMessage) {
+  void invalidGmlValueIsRefused(
+      String nodeAttributes, String edgeAttributes, String expectedMessage) {
     String content =
         "graph [ node [ id 0 %s ] node [ id 1 ] edge [ source 0 target 1 %s ] ]"
             .formatted(nodeAttributes, edgeAttributes);
