@@ -71,6 +71,16 @@ class RefusalCauseTest {
   }
 
   @Test
+  void retryOfARefusalWhoseCauseHasEndedSaysSo() {
+    cluster.await(cluster.reserve(1, "other", "a", "b", 700));
+    cluster.assertRefused(Reason.NO_CAPACITY, reserve("a", "b", 900, 1000));
+    cluster.await(cluster.release("other"));
+    assertMessageEnd(
+        "but fits now; send a new request",
+        cluster.assertRefused(Reason.NO_CAPACITY, reserve("a", "b", 900, 1000)));
+  }
+
+  @Test
   void maxBandwidthIsTheHighestThatIsAcceptedAndBlockingLinksAreOnItsPaths() {
     cluster.await(cluster.reserve(1, "other", "a", "b", 700));
     ErrorDetails details =

@@ -175,7 +175,13 @@ final class RefusalAnalysis {
       }
     }
     if (fittingMbps == search.bandwidthMbps()) {
-      return createPlainError(Reason.NO_CAPACITY);
+      // A retry gets its stored refusal, also after the cause has ended.
+      return blockingSwitchId == null && endpointShortage == null && transitShortage == null
+          ? new ApiException(
+              Reason.NO_CAPACITY,
+              "bandwidth_mbps %d %s did not fit when the request was decided, but fits now; send a new request"
+                  .formatted(fittingMbps, describeEnds()))
+          : createPlainError(Reason.NO_CAPACITY);
     }
     ErrorDetails.Builder details = ErrorDetails.newBuilder().setMaxBandwidthMbps(fittingMbps);
     IntSet blockingLinks = findBlockingLinks(widest);
