@@ -47,6 +47,27 @@ class EvictionTest {
     assertEquals(2, getRecord().paths().size());
   }
 
+  /** The log does not say whether the ingress uses the second path, so that path does not stay. */
+  @Test
+  void unconfirmedEarlierPathIsEvictedAndTheResizeIsRestored() {
+    cluster = new ScriptedCluster("a b 10 1", "a b 10 2", "a b 100 3");
+    cluster.await(cluster.reserve(1, "r", "a", "b", 1));
+    cluster.confirmsIngress = false;
+    breakPath();
+    cluster.resize("r", 50);
+    cluster.advanceMillis(100);
+    learnLimit("b", /* refusedCount= */ 1);
+    cluster.advanceMillis(10_000);
+    assertEquals(Phase.DOWN, getRecord().phase());
+
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(1000);
+    assertEquals(Phase.ACTIVE, getRecord().phase());
+    assertEquals(
+        List.of(0L, 0L, 50L),
+        List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1), cluster.getBookedMbps(2)));
+  }
+
   /** The symptom of OUTAGE-57: the earlier path has no failed link, but has lost a rule. */
   @Test
   void moveIsEvictedIfItsEarlierPathLacksARuleToo() {

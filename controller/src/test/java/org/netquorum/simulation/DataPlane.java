@@ -294,7 +294,8 @@ public final class DataPlane {
             findReservationRule(switchIndex, forwarding) == null
                 ? PacketTrace.Result.TABLE_MISS
                 : PacketTrace.Result.DROP_RULE;
-      } else if ((direction == null) != (output.packet().getLabelCount() == 0)) {
+      } else if (forwarding.outputs().size() > 1
+          || (direction == null) != (output.packet().getLabelCount() == 0)) {
         result = PacketTrace.Result.WRONG_ENCAPSULATION;
       } else if (direction == null) {
         result = PacketTrace.Result.DELIVERED;

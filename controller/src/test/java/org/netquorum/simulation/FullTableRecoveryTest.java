@@ -211,6 +211,28 @@ class FullTableRecoveryTest {
     assertAllDeliverThroughY();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void moveWhoseMeterIsRefusedKeepsItsEarlierPathUntilThatFails(boolean losesRule) {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(1);
+    Reservation installed = readReservations().getFirst();
+    getSwitch("a").getTables().model.setMaxMeterCount(1);
+    resizeAllOntoY();
+    DataPlane dataPlane = deployment.getDataPlane();
+    deployment.getEvents().runFor(20_000);
+    assertTrue(dataPlane.isDelivered(installed, dataPlane.tracePacket(installed)));
+    if (losesRule) {
+      var transit = getSwitch("x").getTables();
+      transit.listRules().forEach(rule -> transit.loseRule(rule.getKey()));
+      shrinkTable("x", 0);
+    } else {
+      dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
+    }
+    deployment.getEvents().runFor(30_000);
+    assertAllDeliverThroughY();
+  }
+
   /** MINOR-17: nothing tears down a refused move, so no teardown can race with its acceptance. */
   @ParameterizedTest
   @ValueSource(ints = {50, 200, 400, 1000, 3000})

@@ -26,7 +26,7 @@ public record PacketTrace(
     /** No rule of a reservation matches; a static rule may. */
     TABLE_MISS,
     LOOP,
-    /** The packet leaves the network with a label, or enters a link without one. */
+    /** The packet is copied, leaves the network with a label, or enters a link without one. */
     WRONG_ENCAPSULATION
   }
 }

@@ -50,6 +50,8 @@ class SeededBugTest {
             ~ excludedUncertain |= stale; ~ ;
           CorrectEgress ~ LINK_FAILURE ~ deliver to the next port ~ southbound/rules/RuleLayout \
             ~ : match.egressPort(); ~ : match.egressPort() + 1;
+          InstalledDelivery ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/rules/RuleLayout \
+            ~ path.labels()[hop + 1] ~ path.labels()[hop]
           InstalledDelivery ~ LINK_FAILURE ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
             ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
           InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \

@@ -62,6 +62,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   private boolean paused;
   private boolean busy;
   private boolean tableFull;
+  private boolean hasRefusedAsFull;
   private long watchedRoundEndMicros = Long.MAX_VALUE;
 
   SimulatedSwitch(SimulatedDeployment deployment, int index) {
@@ -110,6 +111,11 @@ public final class SimulatedSwitch implements SwitchTables.Device {
                 && refusal.getKey().getPriority() > match.getPriority()
                 && DataPlane.convertToModel(match)
                     .covers(DataPlane.convertToModel(refusal.getKey())));
+  }
+
+  /** Returns whether the switch has ever refused a rule because its table was full. */
+  public boolean hasRefusedAsFull() {
+    return hasRefusedAsFull;
   }
 
   /** Sets the controllers that the switch dials, and closes its connections to all others. */
@@ -374,11 +380,10 @@ public final class SimulatedSwitch implements SwitchTables.Device {
       if (error == null) {
         deployment.notifyObservers(
             observer -> observer.onCommandExecuted(index, controllerId, role, command));
-        if (!SwitchTables.isStaticCommand(command)) {
-          deployment.notifyObservers(observer -> observer.onForwardingChanged(index));
-          watchRounds();
-        }
+        deployment.notifyObservers(observer -> observer.onForwardingChanged(index));
+        watchRounds();
       } else {
+        hasRefusedAsFull |= error.equals(TABLE_FULL);
         if (command instanceof AddRule(FlowRule rule)
             && rule.isDropRule()
             && error.equals(TABLE_FULL)) {

@@ -210,7 +210,7 @@ public final class DataPlaneFixture {
     target.nanosPerCommand = 1_000_000_000L / commandsPerSecond;
     target.restart();
     connectAll();
-    events.runFor(5000);
+    events.runFor(100);
   }
 
   void commitInventory() {

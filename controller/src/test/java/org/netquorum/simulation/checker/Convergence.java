@@ -1,8 +1,11 @@
 package org.netquorum.simulation.checker;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListReservationsRequest;
@@ -25,6 +28,7 @@ import org.netquorum.simulation.SimulatedOperator;
 public final class Convergence {
   private static final long TIMEOUT_MILLIS = 60_000;
   private static final long POLL_PERIOD_MILLIS = 250;
+  private static final String ABSENT_PORTS = "access ports of reservations that are down or absent";
 
   private final SimulatedDeployment deployment;
   private final SimulatedOperator operator;
@@ -41,7 +45,11 @@ public final class Convergence {
     long deadlineNanos = deployment.getNanos() + TIMEOUT_MILLIS * EventQueue.MILLISECOND;
     while (true) {
       // A read can cause a confirmation, so the status must converge before the first one.
-      Optional<String> problem = findStatusProblem().or(this::findReservationProblem);
+      List<ClusterStatus> statuses = new ArrayList<>();
+      Optional<String> problem =
+          findStatusProblem(statuses)
+              .or(this::findReservationProblem)
+              .or(() -> findPortProblem(statuses));
       if (problem.isEmpty()) {
         return;
       }
@@ -94,10 +102,12 @@ public final class Convergence {
         .getReservationsList();
   }
 
-  private Optional<String> findStatusProblem() {
+  /** Adds each status that it reads to {@code statuses}. */
+  private Optional<String> findStatusProblem(List<ClusterStatus> statuses) {
     int reconciledCount = 0;
     for (int id : operator.getMemberIds()) {
       ClusterStatus status = deployment.readStatus(id);
+      statuses.add(status);
       if (!status.getReady()
           || status.getControllersCount() != operator.getMemberIds().size()
           || status.getPendingReservationCount() > 0
@@ -114,10 +124,35 @@ public final class Convergence {
         : Optional.of(reconciledCount + " switches are reconciled");
   }
 
-  /** The ports in the matches of a workload are tags, which the simulated switches do not list. */
   private static boolean isExpectedProblem(String problem) {
-    return problem.contains("DOWN")
-        || problem.startsWith("access ports of reservations that are down or absent");
+    return problem.contains("DOWN") || problem.startsWith(ABSENT_PORTS);
+  }
+
+  /**
+   * The ports in the matches of a workload are tags, which the simulated switches do not list. Each
+   * status must count exactly those ports as absent.
+   */
+  private Optional<String> findPortProblem(List<ClusterStatus> statuses) {
+    Set<String> ports = new HashSet<>();
+    for (Reservation reservation : checkedReservations) {
+      if (reservation.getMatch().getInPort() != 0) {
+        ports.add(reservation.getSource() + ":" + reservation.getMatch().getInPort());
+      }
+      if (reservation.getMatch().getEgressPort() != 0) {
+        ports.add(reservation.getDestination() + ":" + reservation.getMatch().getEgressPort());
+      }
+    }
+    List<String> expected =
+        ports.isEmpty() ? List.of() : List.of(ABSENT_PORTS + ": " + ports.size());
+    return statuses.stream()
+        .filter(status ->
+            !status.getProblemsList().stream()
+                .filter(problem -> problem.startsWith(ABSENT_PORTS))
+                .map(problem -> problem.substring(0, problem.indexOf(" (")))
+                .toList()
+                .equals(expected))
+        .findFirst()
+        .map(status -> "the absent ports are " + ports + ", but the status is " + status);
   }
 
   private Optional<String> findReservationProblem() {

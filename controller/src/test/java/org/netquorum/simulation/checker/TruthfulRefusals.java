@@ -40,6 +40,11 @@ public final class TruthfulRefusals implements DeploymentObserver {
             - request.getRetryAgeMs() * EventQueue.MILLISECOND
             - MAX_VIEW_AGE_NANOS;
     IntPredicate isUp = direction -> networkHistory.isUsableSince(direction / 2, oldestNanos);
+    // A retry gets the stored refusal, whose message cannot name a learned limit that has ended.
+    IntPredicate hadLearnedLimit =
+        direction ->
+            call.getErrorMessage().contains("but fits now")
+                && dataPlane.getSwitch(dataPlane.getSourceSwitch(direction)).hasRefusedAsFull();
     // A search treats the links of a switch that refuses or delays rules as full.
     IntPredicate neverFills =
         direction ->
@@ -47,6 +52,8 @@ public final class TruthfulRefusals implements DeploymentObserver {
                     > Topologies.UNLIMITED_MBPS / 2
                 && !hasLimit(direction, request)
                 && !hasLimit(direction ^ 1, request)
+                && !hadLearnedLimit.test(direction)
+                && !hadLearnedLimit.test(direction ^ 1)
                 && !call.getErrorMessage().contains("switch \"");
     boolean isTruthful =
         switch (call.getReason()) {
@@ -66,7 +73,9 @@ public final class TruthfulRefusals implements DeploymentObserver {
     Node node = topology.getNodes(dataPlane.getSourceSwitch(direction));
     return node.hasMaxRules()
         || (node.getId().equals(request.getSource())
-            && (node.hasMaxMeters() || request.getMatch().getInPort() != 0));
+            && (node.hasMaxMeters()
+                || node.getAccessPortsList().stream()
+                    .anyMatch(port -> port.getPort() == request.getMatch().getInPort())));
   }
 
   private boolean hasPath(ReserveRequest request, IntPredicate isUsable) {

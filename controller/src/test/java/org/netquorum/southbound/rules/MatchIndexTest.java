@@ -73,5 +73,12 @@ class MatchIndexTest {
           index.findNarrower(new FlowMatch(0, 0, 0, 0, 0, address, 32)).toList());
     }
     assertTrue(matchReadCount <= 4L * matchCount, "matchReadCount is " + matchReadCount);
+    matchReadCount = 0;
+    for (int address = 0; address < matchCount; address++) {
+      assertEquals(
+          List.of(new FlowMatch(0, 0, 7, 0, 0, address, 32)),
+          index.findWider(new FlowMatch(1, 0, 7, 0, 0, address, 32)).toList());
+    }
+    assertTrue(matchReadCount <= 4L * matchCount, "matchReadCount is " + matchReadCount);
   }
 }
