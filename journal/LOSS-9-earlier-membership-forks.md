@@ -41,3 +41,22 @@ image contains, such as a hardware counter or an outside witness. The original s
 
 Two limits of the alarm also remain. They lose nothing by themselves, and could be narrowed; that was not attempted. Storing the commit index would shorten the tail that a rebooted controller
 lets a leader replace in silence, but not remove it, since a follower stores an entry before it learns of the commit. More than 1,024 terms could be kept, at the cost of a growing snapshot header.
+
+## Second review, with features allowed
+
+An independent model reviewer checked the twins again, and they hold: the images, their records and all messages equal those after a power loss, from which the cluster must recover alone. The case was already outside the assumption on rollbacks,
+so it moved from the known issues to the assumptions. Its script stays as the test. No code changed.
+
+| Idea | Result |
+|---|---|
+| A cluster incarnation that a second cluster cannot share | Stored on the hosts, it is in the images. Drawn at each cold start, it differs after a power loss too, and only a contact compares it, which the term ids do already |
+| The switches as witnesses: no writes after a cold start until a switch shows no newer generation | A restarted switch has forgotten its generation, and the same power loss restarts it. The partition can hide the switches that know. Waiting for all makes one dead switch block the cluster, and any holder of the shared switch key could stop it |
+| The operator, or an outside service, as the witness of each cold start | Sound, but it ends recovery without repair, and the operator has to make the same distinction |
+| Expiring images: a host that was off for long waits for the operator | A timer, on clocks that are never compared. A young image passes |
+
+Two features would narrow the damage without ending the case. Both are sound, and neither was built, since each changes stored state of a delicate protocol:
+
+- **Raise all epochs by a margin at each membership change.** By the code, a change raises only the epochs of switches that move, so a fork's takeovers can equal or pass those of the survivors, and it then deletes their rules. With the margin, a running switch that the survivors have fenced refuses the fork,
+  which then confirms nothing. It still acknowledges commits. The cost is a new fence and listing of every switch per change, and the margin must stay below the clock floor of a restore (OUTAGE-58).
+- **The receipts above,** so that a fork with its own secret exits too. That limit is not an indistinguishable case, but it arises only after the assumption is broken, and both sides report it: `forkThatRemovedAMemberIsReportedOnBothSides` is new.
+  The receipts must be in the log, since the survivors restart and change while the images are off. Nothing simpler works: a controller that the fork removed knows all that the survivors share with it, so only state that is private to a member tells them apart.

@@ -20,3 +20,19 @@ Switches and links that are added later start at the skipped distance.
 and the same backup is restored again. The new cluster then sees the same backup and the same tables whichever of the 524,288 labels was lost, so every
 label that it issues is the lost one in some history. The random skip keeps that unlikely, and `IdentifierReuseTest` has it as an expected failure. Likewise, a backup's reservation keeps its label
 even if the lost history released it and, a cycle later, gave the label to another sender. Changing it would break the sender that the backup promises to keep.
+
+## Second review, with features allowed
+
+An independent model reviewer checked the argument again. It holds for any scheme in which the lost history may issue every label, so a fix must restrict that history, widen the label, or ask somebody. The list of triggers lacked one:
+a reservation that was acknowledged as `COMMITTED` and never installed leaves no rule either. The case moved to the assumptions, and the expected failure now asserts the repetition. No code changed.
+
+| Idea | Result |
+|---|---|
+| One of four label ranges per restore | Exact for the first restore of a backup. A second one picks the same range, where the random skip has a quarter of the room. The fourth returns to the first range, existing clusters have used all of them, and a released label returns four times sooner |
+| A window of labels that each backup grants | Exact for the first restore, but reserves fail when backups stop, and restoring an older backup needs the later windows |
+| Never issue the skipped labels again | Ends the return after a cycle if the switch issued under 65,536 since the backup. But a switch that completes a cycle while a sender persists probably exceeds that, and each restore costs an eighth of the labels for good |
+| Keep a drop rule per lost label, as a witness for a second restore | Ends one of three triggers while the switch runs, and takes a table entry per lost reservation for good |
+| Refuse reserves without `match` until the operator confirms that the senders have stopped | The confirmation is the assumption itself, and the main job stops after every recovery until it comes |
+| A second label in the sender's stack, with the time of the restore | Sound if the clocks order the restores, since no two histories share it. It changes what every sender pushes and the ingress rule, and needs tests with real packets. Not built |
+
+A sender that continues after a *release* meets the same reuse after a cycle. A binding label is an address and not a credential: its rule matches any port. A reservation with `match` has neither problem.

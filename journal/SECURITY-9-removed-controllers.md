@@ -46,3 +46,30 @@ The objection above still holds in one case: a fork that appends a secret of its
 
 **Rejected.** Never believing a removed controller stops a legal cluster: c3 is removed, c4 goes down, c3 is added again, and then only c3 and c4 run. `MutationTest` keeps that variant.
 Refusing the connection would also hide restored hosts; see [LOSS-9](LOSS-9-earlier-membership-forks.md).
+
+## Second review, with features allowed
+
+An independent model reviewer checked "no fix is possible" again. The two twins hold only for what a host learns *from its peers*. The operator who installs a host is a second channel, and the argument ignored it.
+By the code, the effect is also larger than the README said: members believe an admitted peer, so one deceived host passes the forged floor to all, as in SECURITY-21. Replacing a host in a healthy cluster is enough, if the forger's announcement arrives first.
+
+**Fourth fix.** `revoke-controller` writes `revoked.json` into every directory of `cluster/`, and `init --add` inherits it. `MemberFilter` neither admits nor believes those ids. It only ever shrinks the admitted set, so a wrong list acts like
+a partition. Connections stay open, so restored images of a revoked host are still told of their removal. Without the file nothing changes.
+
+| Option | Result |
+|---|---|
+| The revocation in replicated state | The member secret is that already, and the hosts in question lack exactly that state |
+| The log secret in `config.json` | Removed controllers know it, and `init --add` would have to give it to the unused keys that it should exclude |
+| An empty host believes only the `members` of its configuration | A removed founder is among them. A founder whose co-founders were all replaced could not catch up |
+| Defer to a reachable member that announces a newer secret | Covers no removed founder either. A restored host that alone is reached by the survivors would vote for a fork that it now prevents |
+| Copy a member's `membership.json` to the new host | Works for a replacement without any code. For an addition it gives away the secret before the entry commits, which is SECURITY-22 |
+| Revoke as part of `remove-controller` | A removed controller may be added again, the command need not run beside `cluster/`, and unused keys are never removed |
+| A key in `config.json` | Rewriting that file loses the operator's comments, and it differs between hosts |
+| **A list beside `config.json`** | Chosen |
+
+**Tests.** In `RemovedMemberScenarioTest`: an empty host against a removed founder and an unused key, a member that missed the removal, and an empty host whose other configured members are all revoked, which must still join. `MutationTest` removes the check.
+`MembershipTest` runs the command on real processes. The expected failure became `emptyHostBelievesAnyControllerThatIsNotRevoked`, which is the control.
+
+**What truly remains.** A host whose log, record and list all predate the revocation has the state of one for which the sender is still a member. No revocation scheme reaches it. That is now an assumption. Revoking is a step of the operator, not a default.
+
+**Sound, but not built.** A mandatory join ticket: a host without a record starts only with a file that the cluster issued for it, with the current members. That would make the empty host safe by default, but changes every procedure that installs a host.
+Memberships that the key in `authority/` signs would confine the damage to the deceived host's floor, but put that key into every removal.

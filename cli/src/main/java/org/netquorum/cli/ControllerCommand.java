@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.netquorum.config.ConfigFile;
+import org.netquorum.config.ControllerConfig;
 import org.netquorum.server.Controller;
 import org.netquorum.transport.ConnectionInterceptor;
 import picocli.CommandLine.Command;
@@ -21,7 +22,9 @@ final class ControllerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Controller.start(ConfigFile.read(configFile), ConnectionInterceptor.NONE);
+    ControllerConfig config = ConfigFile.read(configFile);
+    config.requireNotRevoked();
+    Controller.start(config, ConnectionInterceptor.NONE);
     Thread.currentThread().join();
     return 0;
   }

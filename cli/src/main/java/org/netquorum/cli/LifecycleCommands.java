@@ -22,6 +22,8 @@ import org.netquorum.client.NetquorumException;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.OutputFiles;
+import org.netquorum.config.RevocationFile;
+import org.netquorum.init.ClusterInitializer;
 import org.netquorum.model.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,6 +53,7 @@ final class LifecycleCommands {
     @Override
     Done sendRequest(NetquorumClient client) throws IOException {
       ControllerConfig config = ConfigFile.read(configFile);
+      config.requireNotRevoked();
       Member member = config.getLocalMember();
       String clusterId = client.getStatus().getClusterId();
       if (!clusterId.equals(config.clusterId())) {
@@ -109,7 +112,42 @@ final class LifecycleCommands {
 
     @Override
     String describeResult() {
-      return id + " is removed; stop its process.";
+      return id
+          + " is removed; stop its process. Unless it will return, run \"revoke-controller\".";
+    }
+  }
+
+  @Command(
+      name = "revoke-controller",
+      description =
+          "Makes the hosts that are installed from now on ignore a former controller's key.")
+  static final class RevokeController extends Operation {
+    @Parameters(
+        paramLabel = "CONFIG",
+        description =
+            "Its config.json in the directory that init wrote, such as cluster/c7/config.json.")
+    Path configFile;
+
+    @Override
+    Done sendRequest(NetquorumClient client) throws IOException {
+      String id = Member.formatId(ConfigFile.read(configFile).id());
+      ClusterStatus status = client.getStatus();
+      if (!status.getReady()) {
+        throw new NetquorumException(
+            Reason.NO_QUORUM,
+            status.getController() + " is not ready, so its list of members may be outdated");
+      }
+      if (status.getControllersList().stream().anyMatch(member -> member.getId().equals(id))) {
+        throw new IllegalArgumentException(id + " is a member; run \"remove-controller\" first");
+      }
+      ClusterInitializer.revokeController(configFile, status.getClusterId());
+      return Done.getDefaultInstance();
+    }
+
+    @Override
+    String describeResult() {
+      return "The controller is revoked. Copy %s to the installed hosts, beside config.json; they read it at their next start."
+          .formatted(configFile.resolveSibling(RevocationFile.NAME));
     }
   }
 

@@ -36,6 +36,7 @@ public final class Main {
           ControllerCommand.class,
           LifecycleCommands.AddController.class,
           LifecycleCommands.RemoveController.class,
+          LifecycleCommands.RevokeController.class,
           LifecycleCommands.Drain.class,
           LifecycleCommands.AcceptDisks.class,
           LifecycleCommands.SaveBackup.class,

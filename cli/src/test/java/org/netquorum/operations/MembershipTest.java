@@ -61,6 +61,29 @@ class MembershipTest extends ClusterUnderLoad {
   }
 
   @Test
+  void revokedControllerCannotReturnAndAnEmptyHostCatchesUpWithoutIt() throws Exception {
+    Path revokedFile = cluster.getConfigFile("c3");
+    cluster.runCommand("revoke-controller", revokedFile).assertFailure("c3 is a member");
+    addController("c4");
+    cluster.runCommand("remove-controller", "c3").assertSuccess();
+    assertMembers("c1", "c2", "c4");
+    cluster.waitUntilHealthy(List.of("c1"));
+    CommandResult.runCommand("revoke-controller", revokedFile, "--url", cluster.getUrl("c1"))
+        .assertSuccess();
+    cluster.runCommand("add-controller", revokedFile).assertFailure("c3 is revoked");
+
+    cluster.injectFault(Fault.WIPE_DISK, "c2");
+    Files.delete(cluster.getConfigFile("c2").resolveSibling("membership.json"));
+    cluster.injectFault(Fault.REBOOT, "c2");
+    cluster.waitUntilHealthy(List.of("c1", "c2", "c4"));
+    load.assertNoWriteLost(cluster.connect("c2"));
+
+    cluster.injectFault(Fault.KILL, "c3");
+    assertEquals(1, cluster.startController("c3", List.of()).waitFor());
+    assertTrue(Files.readString(cluster.getLogFile("c3")).contains("c3 is revoked"));
+  }
+
+  @Test
   void controllerWithoutAQuorumDoesNotDenyAMember() throws Exception {
     cluster.injectFault(Fault.KILL, "c1", "c2");
     waitUntil(cluster.connect("c3")::getStatus, status -> !status.getReady());

@@ -169,12 +169,16 @@ public final class ConfigFile {
         Objects.requireNonNullElse(json.writeBudgetMs(), DEFAULT_WRITE_BUDGET_MILLIS),
         createMeterBurst(json.meterBurstMs(), json.meterMinBurstKbit()),
         createFlowCacheLag(json.flowCacheLagMs()),
-        createHandoffTable(json.handoffTable()));
+        createHandoffTable(json.handoffTable()),
+        RevocationFile.readIds(file, json.clusterId()));
   }
 
   /** Writes {@code config}; without credentials and beyond loopback, it is marked insecure. */
   public static void write(ControllerConfig config, Path file) throws IOException {
     Path directory = getDirectory(file);
+    if (!config.revokedIds().isEmpty()) {
+      RevocationFile.writeIds(file, config.clusterId(), config.revokedIds());
+    }
     Credentials credentials = config.credentials();
     JsonFiles.write(
         new ConfigJson(

@@ -2,6 +2,7 @@ package org.netquorum.config;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.HandoffTable;
@@ -18,6 +19,7 @@ import org.netquorum.model.MeterBurst;
  * @param credentials null if TLS and tokens are off
  * @param toleratedRollbacks the rolled-back disks that a restart tolerates; null for any minority
  * @param writeBudgetMillis the write latency that the quorum policy must not exceed
+ * @param revokedIds the controllers in the {@link RevocationFile}
  */
 public record ControllerConfig(
     String clusterId,
@@ -31,7 +33,8 @@ public record ControllerConfig(
     int writeBudgetMillis,
     MeterBurst meterBurst,
     FlowCacheLag flowCacheLag,
-    HandoffTable handoffTable) {
+    HandoffTable handoffTable,
+    Set<Integer> revokedIds) {
   /**
    * PEM files for mutual TLS, and the file of API tokens.
    *
@@ -47,6 +50,15 @@ public record ControllerConfig(
 
   public Member getLocalMember() {
     return members.stream().filter(member -> member.id() == id).findFirst().orElseThrow();
+  }
+
+  /** Throws {@link IllegalArgumentException} if this controller itself is revoked. */
+  public void requireNotRevoked() {
+    if (revokedIds.contains(id)) {
+      throw new IllegalArgumentException(
+          "%s is revoked in %s, and cannot be a member again; create a new controller with \"init --add\""
+              .formatted(Member.formatId(id), RevocationFile.NAME));
+    }
   }
 
   /** Returns the URL of a member's API; all members use TLS if this one does. */

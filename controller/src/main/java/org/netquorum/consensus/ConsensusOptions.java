@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.quorum.QuorumRules;
@@ -20,6 +21,7 @@ import org.netquorum.quorum.QuorumRules;
  *     relays, but adds a trip through the leader to each commit; use it where regions have no delay
  *     between them (journal/replication-path.md).
  * @param wallClock orders the recoveries from accepted disks
+ * @param revokedIds the controllers that are never admitted or believed, whatever the log says
  */
 public record ConsensusOptions(
     int localId,
@@ -28,7 +30,8 @@ public record ConsensusOptions(
     boolean directFanOut,
     boolean commitNoticesOnly,
     Limits limits,
-    InstantSource wallClock) {
+    InstantSource wallClock,
+    Set<Integer> revokedIds) {
   /**
    * Memory and message bounds. Entries count as their payload plus a fixed overhead.
    *
@@ -79,17 +82,25 @@ public record ConsensusOptions(
         false,
         false,
         Limits.DEFAULT,
-        InstantSource.fixed(Instant.EPOCH));
+        InstantSource.fixed(Instant.EPOCH),
+        Set.of());
   }
 
   public ConsensusOptions withDirectFanOut() {
     return new ConsensusOptions(
-        localId, members, toleratedRollbacks, true, commitNoticesOnly, limits, wallClock);
+        localId,
+        members,
+        toleratedRollbacks,
+        true,
+        commitNoticesOnly,
+        limits,
+        wallClock,
+        revokedIds);
   }
 
   public ConsensusOptions withCommitNoticesOnly() {
     return new ConsensusOptions(
-        localId, members, toleratedRollbacks, directFanOut, true, limits, wallClock);
+        localId, members, toleratedRollbacks, directFanOut, true, limits, wallClock, revokedIds);
   }
 
   public ConsensusOptions withLimits(Limits newLimits) {
@@ -100,11 +111,31 @@ public record ConsensusOptions(
         directFanOut,
         commitNoticesOnly,
         newLimits,
-        wallClock);
+        wallClock,
+        revokedIds);
   }
 
   public ConsensusOptions withWallClock(InstantSource clock) {
     return new ConsensusOptions(
-        localId, members, toleratedRollbacks, directFanOut, commitNoticesOnly, limits, clock);
+        localId,
+        members,
+        toleratedRollbacks,
+        directFanOut,
+        commitNoticesOnly,
+        limits,
+        clock,
+        revokedIds);
+  }
+
+  public ConsensusOptions withRevokedIds(Set<Integer> ids) {
+    return new ConsensusOptions(
+        localId,
+        members,
+        toleratedRollbacks,
+        directFanOut,
+        commitNoticesOnly,
+        limits,
+        wallClock,
+        Set.copyOf(ids));
   }
 }

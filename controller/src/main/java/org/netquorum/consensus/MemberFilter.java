@@ -17,6 +17,9 @@ import org.netquorum.quorum.QuorumRules;
  * <p>The replicas of the local log are admitted, or the members of a vote floor that it lacks. So
  * are those that a peer with a newer log names, since a controller whose addition this one has
  * missed may be the only one that can lead.
+ *
+ * <p>A revoked controller is never admitted or believed. That needs no log or membership record, so
+ * it also holds on an empty host, and on one that has missed the removal.
  */
 final class MemberFilter {
   private final Replica replica;
@@ -47,7 +50,8 @@ final class MemberFilter {
   }
 
   private boolean mayHaveBeenAdded(int id, Announcement announcement) {
-    return (acceptsRemoved || !replica.floor().isRemoved(id))
+    return !replica.options().revokedIds().contains(id)
+        && (acceptsRemoved || !replica.floor().isRemoved(id))
         && mayHaveHeldLog(id, announcement)
         && replica.floor().acceptsMemberProof(id, announcement.getMemberSecretProof());
   }
@@ -87,6 +91,7 @@ final class MemberFilter {
         announcement.getReplicaIdsList().forEach(ids::set);
       }
     });
+    replica.options().revokedIds().forEach(ids::clear);
     admittedIds = ids;
   }
 
@@ -114,6 +119,7 @@ final class MemberFilter {
     if (ids.isEmpty()) {
       replica.options().members().stream().map(Member::id).forEach(ids::set);
     }
+    replica.options().revokedIds().forEach(ids::clear);
     return ids;
   }
 }

@@ -173,7 +173,8 @@ final class ProcessEnvironment implements ControllerEnvironment {
   public ConsensusOptions getConsensusOptions() {
     ConsensusOptions options =
         ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks())
-            .withWallClock(getWallClock());
+            .withWallClock(getWallClock())
+            .withRevokedIds(config.revokedIds());
     if (Boolean.getBoolean("netquorum.directFanOut")) {
       options = options.withDirectFanOut();
     }

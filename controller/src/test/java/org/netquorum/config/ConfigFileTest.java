@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,8 +50,26 @@ class ConfigFileTest {
             100,
             MeterBurst.DEFAULT,
             FlowCacheLag.DEFAULT,
-            new HandoffTable(100)),
+            new HandoffTable(100),
+            Set.of()),
         ConfigFile.read(writeConfig("")));
+  }
+
+  @Test
+  void invalidRevocationListIsAnErrorAndNotAnEmptyList() throws IOException {
+    Path file = writeConfig("");
+    for (String content :
+        List.of(
+            "",
+            "{'cluster_id': 'x'}",
+            "{'cluster_id': 'x', 'controllers': ['4']}",
+            "{'cluster_id': 'x', 'controllers': [null]}",
+            "{'cluster_id': 'other', 'controllers': ['c4']}")) {
+      Files.writeString(directory.resolve("revoked.json"), content.replace('\'', '"'));
+      String message =
+          assertThrows(InvalidFileException.class, () -> ConfigFile.read(file)).getMessage();
+      assertTrue(message.contains("revoked.json"), message);
+    }
   }
 
   @Test

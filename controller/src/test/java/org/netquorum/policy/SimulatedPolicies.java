@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.netquorum.api.Quorum;
@@ -190,7 +191,8 @@ final class SimulatedPolicies {
               writeBudgetMillis,
               MeterBurst.DEFAULT,
               FlowCacheLag.DEFAULT,
-              HandoffTable.DEFAULT);
+              HandoffTable.DEFAULT,
+              Set.of());
       runner =
           new PolicyRunner(
               config,

@@ -3,7 +3,6 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -158,7 +157,10 @@ class IdentifierReuseTest {
     assertReserveGetsNewLabels();
   }
 
-  /** Two restores skip the same distance with a probability of 1 in 131,072. */
+  /**
+   * Shows why the assumptions need the senders of lost reservations to stop. Two restores skip the
+   * same distance with a probability of 1 in 131,072.
+   */
   @Test
   void labelThatNeitherBackupNorSwitchShowsCanRepeat() throws IOException {
     ByteString.Output backup = ByteString.newOutput();
@@ -168,7 +170,9 @@ class IdentifierReuseTest {
     assertReserveGetsNewLabels();
     restoreBackup(backup.toByteString(), 1);
     reportLostLabels();
-    expectFailure("SECURITY-6", "repeated binding label", this::assertReserveGetsNewLabels);
+    ReservationRecord record =
+        cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record();
+    assertTrue(labels.contains(record.bindingLabel()));
   }
 
   private void acceptDisks() {

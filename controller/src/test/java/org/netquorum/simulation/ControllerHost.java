@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -253,7 +254,8 @@ public final class ControllerHost {
               ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS,
               MeterBurst.DEFAULT,
               deployment.getSettings().flowCacheLag(),
-              HandoffTable.DEFAULT);
+              HandoffTable.DEFAULT,
+              Set.of());
       try {
         assembly = new ControllerAssembly(config, this);
       } catch (IOException failure) {

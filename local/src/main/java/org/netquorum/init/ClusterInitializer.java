@@ -8,14 +8,18 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.backup.InitialState;
 import org.netquorum.config.Addresses;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.config.RevocationFile;
 import org.netquorum.inventory.RegionNames;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.HandoffTable;
@@ -73,7 +77,7 @@ public final class ClusterInitializer {
    */
   public static List<Path> addControllers(Path directory, ClusterDescription description)
       throws IOException {
-    ControllerConfig newest = readNewestConfig(directory);
+    ControllerConfig newest = ConfigFile.read(listConfigFiles(directory).getLast());
     List<Member> members = new ArrayList<>(description.appendMembers(newest.members()));
     List<Member> added = List.copyOf(members.subList(newest.members().size(), members.size()));
     members
@@ -116,14 +120,52 @@ public final class ClusterInitializer {
     return configFiles;
   }
 
-  private static ControllerConfig readNewestConfig(Path directory) throws IOException {
-    for (int id = Member.MAX_ID; id > 0; id--) {
-      Path file = directory.resolve(Member.formatId(id)).resolve(CONFIG_FILE);
-      if (Files.exists(file)) {
-        return ConfigFile.read(file);
-      }
+  /**
+   * Revokes the controller of {@code configFile} in its directory and in all beside it. Those that
+   * {@link #addControllers} writes later inherit the list. Nothing is written if a configuration is
+   * invalid or lacks {@code clusterId}.
+   */
+  public static void revokeController(Path configFile, String clusterId) throws IOException {
+    int id = ConfigFile.read(configFile).id();
+    Path absoluteFile = configFile.toAbsolutePath().normalize();
+    Path directory = absoluteFile.resolveSibling("..").normalize();
+    if (!absoluteFile.equals(getConfigFile(directory, id))) {
+      throw new InvalidFileException(
+          configFile,
+          "must be %s/%s in the directory that init wrote"
+              .formatted(Member.formatId(id), CONFIG_FILE));
     }
-    throw new InvalidFileException(directory, "contains no controller directory written by init");
+    List<Path> configFiles = listConfigFiles(directory);
+    Set<Integer> revokedIds = new HashSet<>(Set.of(id));
+    for (Path file : configFiles) {
+      ControllerConfig config = ConfigFile.read(file);
+      if (!config.clusterId().equals(clusterId)) {
+        throw new InvalidFileException(
+            file,
+            "has cluster_id %s, but the cluster has %s".formatted(config.clusterId(), clusterId));
+      }
+      revokedIds.addAll(config.revokedIds());
+    }
+    for (Path file : configFiles.reversed()) {
+      RevocationFile.writeIds(file, clusterId, revokedIds);
+    }
+  }
+
+  /** Returns at least one file, in the order of the ids. */
+  private static List<Path> listConfigFiles(Path directory) throws InvalidFileException {
+    List<Path> files =
+        IntStream.rangeClosed(1, Member.MAX_ID)
+            .mapToObj(id -> getConfigFile(directory, id))
+            .filter(Files::exists)
+            .toList();
+    if (files.isEmpty()) {
+      throw new InvalidFileException(directory, "contains no controller directory written by init");
+    }
+    return files;
+  }
+
+  private static Path getConfigFile(Path directory, int id) {
+    return directory.resolve(Member.formatId(id)).resolve(CONFIG_FILE);
   }
 
   /**
@@ -155,7 +197,8 @@ public final class ClusterInitializer {
                 : template.writeBudgetMillis(),
             template == null ? MeterBurst.DEFAULT : template.meterBurst(),
             template == null ? FlowCacheLag.DEFAULT : template.flowCacheLag(),
-            template == null ? HandoffTable.DEFAULT : template.handoffTable());
+            template == null ? HandoffTable.DEFAULT : template.handoffTable(),
+            template == null ? Set.of() : template.revokedIds());
     if (state == null) {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {

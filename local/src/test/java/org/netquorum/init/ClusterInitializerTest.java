@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,6 +91,37 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void revocationsAccumulateInEveryDirectoryAndInThoseAddedLater() throws IOException {
+    List<Path> files = new ArrayList<>(ClusterInitializer.initialize(directory, MEMBERS, false));
+    String clusterId = ConfigFile.read(files.getFirst()).clusterId();
+    ClusterInitializer.revokeController(files.get(1), clusterId);
+    files.addAll(ClusterInitializer.addControllers(directory, ONE_HOST));
+    assertEquals(Set.of(2), ConfigFile.read(files.getLast()).revokedIds());
+
+    Files.delete(files.getFirst().resolveSibling("revoked.json"));
+    ClusterInitializer.revokeController(files.getFirst(), clusterId);
+    for (Path file : files) {
+      assertEquals(Set.of(1, 2), ConfigFile.read(file).revokedIds());
+    }
+  }
+
+  @Test
+  void revocationOfAnotherClusterOrOutsideItsDirectoryWritesNothing() throws IOException {
+    Path file = ClusterInitializer.initialize(directory, MEMBERS, false).getLast();
+    String clusterId = ConfigFile.read(file).clusterId();
+    Path copy =
+        Files.copy(file, Files.createDirectory(directory.resolve("copy")).resolve("config.json"));
+
+    assertThrows(
+        InvalidFileException.class, () -> ClusterInitializer.revokeController(file, "other"));
+    assertThrows(
+        InvalidFileException.class, () -> ClusterInitializer.revokeController(copy, clusterId));
+    try (Stream<Path> paths = Files.walk(directory)) {
+      assertFalse(paths.anyMatch(path -> path.endsWith("revoked.json")));
+    }
+  }
+
+  @Test
   void addedControllerInheritsTheSettingsOfTheNewestOne() throws IOException {
     Path file = ClusterInitializer.initialize(directory, MEMBERS, false).getLast();
     ControllerConfig initial = ConfigFile.read(file);
@@ -106,7 +138,8 @@ class ClusterInitializerTest {
             250,
             new MeterBurst(20, 900),
             new FlowCacheLag(2000),
-            new HandoffTable(20));
+            new HandoffTable(20),
+            Set.of());
     Files.delete(file);
     ConfigFile.write(edited, file);
 

@@ -167,6 +167,9 @@ class MutationTest {
           never believe a removed controller ~ MemberFilter \
           ~ acceptsRemoved || ~ false || \
           ~ RemovedMemberScenarioTest.laggingControllerFollowsAMemberThatWasAddedAgain ~ timed out
+          believe a revoked controller ~ MemberFilter \
+          ~ !replica.options().revokedIds().contains(id) ~ true \
+          ~ RemovedMemberScenarioTest.revokedControllerCannotForgeAMembershipForAMemberThatMissedTheRemoval ~ forged membership
           keep leading with a hung disk ~ replication/StallDetector \
           ~ appendLag.lateIds.get(localId) ~ false \
           ~ StallScenarioTest.leaderWithAHungDiskIsReplacedAlthoughNothingCommits ~ timed out

@@ -11,7 +11,9 @@ import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,11 +31,13 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.Proposals;
 import org.netquorum.consensus.wire.ReadRequest;
 import org.netquorum.consensus.wire.ReplicaStatus;
-import org.netquorum.model.ExpectedFailures;
 
 /** Controllers that keep running, or return, after their removal. */
 class RemovedMemberScenarioTest {
   private static final List<Integer> FOUNDER_IDS = listIds(1, 3);
+
+  /** The revocation list that a controller reads at its next start. */
+  private final Set<Integer> revokedIds = new HashSet<>();
 
   @Test
   void removedControllerIsObeyedInNothingAndGetsOnlyTheMembership() {
@@ -204,19 +208,87 @@ class RemovedMemberScenarioTest {
     scenario.assertRecovers();
   }
 
-  /** c1 gets the same announcement if c4 has replaced the founders. */
+  /**
+   * c4 is in the configuration file of c1, as a founder or as a controller that was never added.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedControllerCannotForgeAMembershipForAnEmptyHost(boolean wasMember) {
+    Scenario scenario =
+        new Scenario(createRevokingSettings(wasMember ? 4 : 3).withSpares(wasMember ? 0 : 1));
+    if (wasMember) {
+      scenario.changeMembers(1, FOUNDER_IDS);
+    }
+    PeerMessage.Builder forged = createForgedMembership(scenario);
+    revokedIds.add(4);
+    replaceIsolatedHost(scenario);
+
+    assertMembershipIgnored(scenario, forged);
+    deliverMessage(scenario, 4, PeerMessage.newBuilder().setTerm(1000));
+    scenario.runFor(200);
+    assertTrue(scenario.getStatus(1).term() < 1000);
+    List.of(2, 3).forEach(id -> scenario.getController(id).start());
+    scenario.waitUntil(scenario.getController(1).getLog()::isReady);
+    scenario.write(1);
+  }
+
+  /** The log and the membership record of c1 still name c4 as a member. */
   @Test
-  void outsiderCannotForgeAMembershipForAnEmptyHost() {
+  void revokedControllerCannotForgeAMembershipForAMemberThatMissedTheRemoval() {
+    Scenario scenario = new Scenario(createRevokingSettings(5));
+    scenario.getController(1).killProcess();
+    int leaderId = scenario.awaitLeader(listIds(2, 5));
+    scenario.changeMembers(leaderId, List.of(1, 2, 3, 5));
+    long version = scenario.write(scenario.awaitLeader(List.of(2, 3, 5)));
+    PeerMessage.Builder forged = createForgedMembership(scenario);
+    listIds(2, 5).forEach(id -> scenario.getController(id).killProcess());
+    revokedIds.add(4);
+    scenario.getController(1).start();
+    scenario.runFor(300);
+
+    assertMembershipIgnored(scenario, forged);
+    List.of(2, 3, 5).forEach(id -> scenario.getController(id).start());
+    scenario.waitUntil(scenario.getController(1).getLog()::isReady);
+    assertEquals(version, scenario.read(1));
+  }
+
+  /**
+   * Shows why the assumptions need the revocation: c1 gets the same announcement if c4 has replaced
+   * the founders, and must then follow it.
+   */
+  @Test
+  void emptyHostBelievesAnyControllerThatIsNotRevoked() {
     Scenario scenario = new Scenario(ClusterSettings.create(3).withSpares(1));
     PeerMessage.Builder forged = createForgedMembership(scenario);
-    List.of(2, 3, 4).forEach(id -> scenario.getController(id).killProcess());
+    replaceIsolatedHost(scenario);
+
+    deliverMessage(scenario, 4, forged);
+    scenario.runFor(300);
+    assertEquals(
+        forged.getAnnouncement().getMembership(),
+        scenario.getController(1).getRecords().getMembership());
+  }
+
+  @Test
+  void emptyHostJoinsAlthoughAllControllersOfItsConfigurationAreRevoked() {
+    Scenario scenario =
+        new Scenario(
+            ClusterSettings.create(3)
+                .withSpares(2)
+                .withOptions(options ->
+                    options.localId() > 3
+                        ? options
+                        : ConsensusOptions.create(
+                                options.localId(), options.members().subList(0, 3), null)
+                            .withRevokedIds(revokedIds)));
+    scenario.changeMembers(1, List.of(1, 4, 5));
+    long version = scenario.write(1);
+    revokedIds.addAll(List.of(2, 3));
     scenario.getController(1).restoreHost(0);
     scenario.restartControllers(List.of(1), SimulatedController::wipeDisk);
 
-    ExpectedFailures.expectFailure(
-        "SECURITY-9",
-        "c1 recorded the forged membership",
-        () -> assertMembershipIgnored(scenario, forged));
+    scenario.waitUntil(scenario.getController(1).getLog()::isReady);
+    assertEquals(version, scenario.read(1));
   }
 
   @Test
@@ -299,6 +371,39 @@ class RemovedMemberScenarioTest {
     assertEquals(version, scenario.read(5));
     scenario.runFor(60_000);
     assertEquals(List.of(), scenario.getStatus(5).forkedIds());
+  }
+
+  /** The survivors cannot prove the secret that the fork appends after its own removal. */
+  @Test
+  void forkThatRemovedAMemberIsReportedOnBothSides() {
+    Scenario scenario = replaceFounders();
+    long version = scenario.write(4);
+    scenario.cluster.disableInvariants();
+    scenario.network.partition(FOUNDER_IDS);
+    scenario.runFor(100);
+    scenario.restartControllers(FOUNDER_IDS, host -> host.restoreHost(1));
+    scenario.waitUntil(scenario.getController(1).getLog()::isReady);
+    scenario.changeMembers(1, List.of(1, 2));
+    scenario.runFor(3000);
+    scenario.network.heal();
+    scenario.runFor(5000);
+
+    assertEquals(listIds(4, 6), scenario.getStatus(1).forkedIds());
+    assertTrue(scenario.getStatus(5).forkedIds().containsAll(List.of(1, 2)));
+    assertEquals(version, scenario.read(5));
+  }
+
+  private ClusterSettings createRevokingSettings(int memberCount) {
+    return ClusterSettings.create(memberCount)
+        .withOptions(options -> options.withRevokedIds(revokedIds));
+  }
+
+  /** Starts c1 without a log and a membership record, while no other controller runs. */
+  private static void replaceIsolatedHost(Scenario scenario) {
+    List.of(2, 3, 4).forEach(id -> scenario.getController(id).killProcess());
+    scenario.getController(1).restoreHost(0);
+    scenario.restartControllers(List.of(1), SimulatedController::wipeDisk);
+    scenario.runFor(300);
   }
 
   /** c4 gets the log, but the addition of c5 times out. */

@@ -66,7 +66,8 @@ public final class Simulation {
                 directFanOut,
                 commitNoticesOnly,
                 limits,
-                options.wallClock()));
+                options.wallClock(),
+                options.revokedIds()));
   }
 
   private long runPhases(List<FaultInjector.Fault> allowedFaults) {
