@@ -30,3 +30,7 @@ not ordered. The flag was set by the first call of a drain, and a later refusal 
 
 **Cost.** Each call takes a round trip to the leader, a probe and a commit, where a poll used to be local. The first round trip only checks, because the probe's empty entries
 would block new owner watches under an unmet pin ([WRONG-60](WRONG-60-drain-precedes-stall-detection.md)).
+
+**A drain of the leader interrupted itself.** Since each poll is a logged write, a poll that overlaps the handover ends with `OUTCOME_UNKNOWN: the leader changed`, and `drain` exited with 1.
+The window is a few milliseconds on idle cores; `ReferenceBenchmarkTest` hit it on saturated ones. The command now repeats the call within its 30 s without progress.
+A retry in the client library was rejected, since it may go to another controller, and the call drains the one that answers.

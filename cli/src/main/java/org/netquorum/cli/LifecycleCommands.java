@@ -176,7 +176,7 @@ final class LifecycleCommands {
       description = "Moves leadership and all switches away from a controller, until it restarts.")
   static final class Drain extends ClientCommand<DrainResponse> {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final int MAX_POLLS_WITHOUT_PROGRESS = 60;
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
     @Parameters(paramLabel = "ID", description = "A controller id, such as c7.")
     String id;
@@ -207,13 +207,9 @@ final class LifecycleCommands {
 
     private DrainResponse waitUntilDrained(NetquorumClient controller) {
       DrainResponse previous = DrainResponse.getDefaultInstance();
-      for (int unchangedCount = 0; unchangedCount < MAX_POLLS_WITHOUT_PROGRESS; unchangedCount++) {
-        DrainResponse response =
-            NetquorumClient.await(
-                    controller.call(
-                        ClusterServiceGrpc.getDrainMethod(),
-                        DrainRequest.newBuilder().setCancel(cancel).build()))
-                .value();
+      long deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
+      while (System.nanoTime() - deadlineNanos < 0) {
+        DrainResponse response = callDrain(controller, deadlineNanos);
         if (cancel || response.equals(DrainResponse.getDefaultInstance())) {
           return response;
         }
@@ -224,7 +220,7 @@ final class LifecycleCommands {
                   "%s owns %d switches%s%n",
                   id, response.getOwnedSwitchCount(), response.getLeader() ? " and leads" : "")
               .flush();
-          unchangedCount = 0;
+          deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
         }
         previous = response;
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -232,6 +228,35 @@ final class LifecycleCommands {
       throw new IllegalStateException(
           "%s made no progress for 30 s; check that its switches are connected to other controllers. It stays drained until its restart or \"netquorum drain %s --cancel\""
               .formatted(id, id));
+    }
+
+    /**
+     * Repeats the idempotent call after an unknown outcome. A drain of the leader causes a leader
+     * change, which interrupts the call in progress.
+     */
+    private DrainResponse callDrain(NetquorumClient controller, long deadlineNanos) {
+      DrainRequest request = DrainRequest.newBuilder().setCancel(cancel).build();
+      boolean isOutcomeUnknown = false;
+      while (true) {
+        try {
+          return NetquorumClient.await(
+                  controller.call(ClusterServiceGrpc.getDrainMethod(), request))
+              .value();
+        } catch (NetquorumException failure) {
+          if (failure.getReason() != Reason.OUTCOME_UNKNOWN && isOutcomeUnknown) {
+            throw new NetquorumException(
+                Reason.OUTCOME_UNKNOWN,
+                "an earlier attempt may have taken effect; the last one failed with %s: %s"
+                    .formatted(failure.getReason(), failure.getMessage()));
+          }
+          if (failure.getReason() != Reason.OUTCOME_UNKNOWN
+              || System.nanoTime() - deadlineNanos >= 0) {
+            throw failure;
+          }
+          isOutcomeUnknown = true;
+          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+      }
     }
 
     @Override

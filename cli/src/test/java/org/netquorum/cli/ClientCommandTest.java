@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Match;
+import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.SetQuorumRequest;
@@ -36,6 +37,7 @@ class ClientCommandTest {
   @BeforeAll
   void startServer() throws IOException {
     server = services.startServer(null);
+    services.apiUrl = "http://127.0.0.1:" + server.getPort();
   }
 
   @BeforeEach
@@ -71,6 +73,26 @@ class ClientCommandTest {
             .setWaitFor(ReservationState.COMMITTED)
             .build(),
         ((ReserveRequest) services.requests.getFirst()).toBuilder().clearRequestId().build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drain c1 URL", "drain c1 --cancel URL"})
+  void drainIsRepeatedAfterAnUnknownOutcome(String line) {
+    services.drainFailures.addAll(List.of(Reason.OUTCOME_UNKNOWN, Reason.OUTCOME_UNKNOWN));
+    CommandResult result = runCommand(line);
+    assertEquals(0, result.exitCode(), result.error());
+    assertTrue(services.drainFailures.isEmpty());
+  }
+
+  @Test
+  void refusalOfADrainIsDefiniteOnlyWithoutAnEarlierUnknownOutcome() {
+    services.drainFailures.addAll(
+        List.of(Reason.INVALID_ARGUMENT, Reason.OUTCOME_UNKNOWN, Reason.INVALID_ARGUMENT));
+    assertEquals(
+        "netquorum: INVALID_ARGUMENT: injected failure\n", runCommand("drain c1 URL").error());
+    assertEquals(
+        "netquorum: OUTCOME_UNKNOWN: an earlier attempt may have taken effect; the last one failed with INVALID_ARGUMENT: injected failure\n",
+        runCommand("drain c1 URL").error());
   }
 
   @Test

@@ -8,13 +8,16 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
+import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
@@ -44,6 +47,10 @@ final class StubServices {
   volatile boolean hasQuorum = true;
   volatile List<String> problems = List.of("unknown switch " + MARKUP);
   volatile int viewAgeMillis = 120;
+  volatile String apiUrl = "";
+
+  /** The reasons with which the next drain calls fail. */
+  final Queue<Reason> drainFailures = new ConcurrentLinkedQueue<>();
 
   /** Returns the future whose completion releases the reply to a request. */
   volatile Function<Object, CompletableFuture<Void>> replyGate =
@@ -55,6 +62,7 @@ final class StubServices {
         List.of(
             bindMethod(ClusterServiceGrpc.getGetStatusMethod(), request -> createStatus()),
             bindTruncatedBackup(),
+            bindMethod(ClusterServiceGrpc.getDrainMethod(), request -> answerDrain()),
             bindMethod(QuorumServiceGrpc.getGetQuorumsMethod(), request -> createQuorums()),
             bindMethod(
                 QuorumServiceGrpc.getSetQuorumMethod(),
@@ -129,6 +137,14 @@ final class StubServices {
             .build();
   }
 
+  private DrainResponse answerDrain() {
+    Reason reason = drainFailures.poll();
+    if (reason != null) {
+      throw new NetquorumException(reason, "injected failure");
+    }
+    return DrainResponse.getDefaultInstance();
+  }
+
   private ClusterStatus createStatus() {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
@@ -147,6 +163,7 @@ final class StubServices {
           ControllerStatus.newBuilder()
               .setId("c" + (index + 1))
               .setRegion("region-" + index / 6)
+              .setApiUrl(apiUrl)
               .setAlive(index != 7)
               .setConfirmed(true)
               .setOwnedSwitchCount(625));
