@@ -59,6 +59,9 @@ class CompatibilityTest {
   private SecuredCluster cluster;
   private String token;
 
+  /** By id: the revision at which a {@code DOWN} reservation of the release got its reason. */
+  private final Map<String, JsonNode> migratedRevisions = new TreeMap<>();
+
   @BeforeEach
   void unpackFixture() throws IOException {
     try (ZipInputStream input =
@@ -92,6 +95,9 @@ class CompatibilityTest {
       }
       cluster.startControllers(MEMBER_IDS);
       cluster.waitUntilReady(MEMBER_IDS, token);
+      if (startCount == 0) {
+        waitUntilDownReasonsAreSet();
+      }
       for (String id : MEMBER_IDS) {
         assertContentsMatch(id);
         assertLoadIsKept(id, "load-before-kill.json");
@@ -139,6 +145,7 @@ class CompatibilityTest {
     token = cluster.operatorToken;
     cluster.startControllers(List.of("c1"));
     cluster.waitUntilReady(List.of("c1"), token);
+    waitUntilDownReasonsAreSet();
     assertRestoredContentsMatch();
     assertLoadIsKept("c1", "load-before-backup.json");
     sendRetries();
@@ -182,9 +189,36 @@ class CompatibilityTest {
     }
   }
 
+  /** The releases stored no {@code down_reason}, and setting one creates a revision. */
+  private void waitUntilDownReasonsAreSet() throws Exception {
+    for (JsonNode recorded : readFixture("contents.json").findParents("state")) {
+      if (recorded.get("state").asText().equals("DOWN")) {
+        String id = recorded.get("id").asText();
+        JsonNode revision =
+            waitUntil(
+                    () -> getReply("c1", "reservations/" + id),
+                    reply -> reply.path("down_reason").asText().equals("NO_PATH"))
+                .get("revision");
+        assertTrue(revision.asLong() > recorded.get("revision").asLong(), id + ": " + revision);
+        migratedRevisions.put(id, revision);
+      }
+    }
+  }
+
+  private JsonNode readMigratedContents() throws IOException {
+    JsonNode contents = readFixture("contents.json");
+    for (JsonNode reservation : contents.findParents("state")) {
+      JsonNode revision = migratedRevisions.get(reservation.path("id").asText());
+      if (revision != null) {
+        ((ObjectNode) reservation).put("down_reason", "NO_PATH").set("revision", revision);
+      }
+    }
+    return contents;
+  }
+
   /** No switch has confirmed the restored paths yet. */
   private void assertRestoredContentsMatch() throws Exception {
-    JsonNode contents = readFixture("contents.json");
+    JsonNode contents = readMigratedContents();
     for (JsonNode reservation : contents.findParents("state")) {
       if (reservation.get("state").asText().equals("INSTALLED")) {
         ((ObjectNode) reservation).put("state", "COMMITTED");
@@ -194,7 +228,7 @@ class CompatibilityTest {
   }
 
   private void assertContentsMatch(String id) throws Exception {
-    assertContentsMatch(id, readFixture("contents.json"));
+    assertContentsMatch(id, readMigratedContents());
   }
 
   private void assertContentsMatch(String id, JsonNode contents) throws Exception {

@@ -44,7 +44,8 @@ class DiskFaultTest extends ClusterUnderLoad {
     input.println();
     waitForLog("the disk is full");
     // Log segments are preallocated, but the vote of a new term needs a new file.
-    cluster.runCommand("drain", cluster.client.getStatus().getLeader());
+    String drainedId = cluster.client.getStatus().getLeader();
+    cluster.runCommand("drain", drainedId);
     String log = waitForLog("second exit status 70");
     for (String run :
         log.substring(0, log.indexOf("second exit")).split("first exit status 70", 2)) {
@@ -57,6 +58,8 @@ class DiskFaultTest extends ClusterUnderLoad {
     load.waitForWrites();
 
     input.println();
+    waitUntil(
+        () -> cluster.runCommand("drain", drainedId, "--cancel"), result -> result.exitCode() == 0);
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     assertRecovered("c3");
   }

@@ -125,17 +125,17 @@ class PathFinderPropertyTest {
   private static Class<?> computeExpectedResult(
       Inventory inventory, PathQuery query, LinkStateTable states) {
     IntPredicate up = selectUp(states);
-    IntPredicate upOrStale = selectUpOrStale(states);
+    IntPredicate upOrUncertain = selectUpOrUncertain(states);
     if (hasPath(inventory, query, up.and(query.hasCapacity()))) {
       return PathResult.Found.class;
     }
-    if (hasPath(inventory, query, upOrStale.and(query.hasCapacity()))) {
+    if (hasPath(inventory, query, upOrUncertain.and(query.hasCapacity()))) {
       return PathResult.StaleView.class;
     }
     if (hasPath(inventory, query, up)) {
       return PathResult.NoCapacity.class;
     }
-    return hasPath(inventory, query, upOrStale)
+    return hasPath(inventory, query, upOrUncertain)
         ? PathResult.StaleView.class
         : PathResult.NoPath.class;
   }
@@ -160,7 +160,7 @@ class PathFinderPropertyTest {
       assertTrue(Arrays.stream(fullLinks).noneMatch(query.hasCapacity()));
       IntSet cut = new IntOpenHashSet(fullLinks);
       assertFalse(
-          hasPath(inventory, query, selectUpOrStale(states).and(link -> !cut.contains(link))));
+          hasPath(inventory, query, selectUpOrUncertain(states).and(link -> !cut.contains(link))));
     }
   }
 
@@ -182,10 +182,11 @@ class PathFinderPropertyTest {
         states.getState(link) == LinkState.UP || states.getState(link) == LinkState.DAMPED;
   }
 
-  private static IntPredicate selectUpOrStale(LinkStateTable states) {
+  private static IntPredicate selectUpOrUncertain(LinkStateTable states) {
     return selectUp(states)
         .or(link -> states.getState(link) == LinkState.STALE)
-        .or(link -> states.getState(link) == LinkState.UNREACHABLE);
+        .or(link -> states.getState(link) == LinkState.UNREACHABLE)
+        .or(link -> states.getState(link) == LinkState.UNVERIFIED);
   }
 
   private static boolean hasPath(Inventory inventory, PathQuery query, IntPredicate usable) {

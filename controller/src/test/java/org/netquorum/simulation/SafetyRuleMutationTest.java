@@ -26,7 +26,7 @@ class SafetyRuleMutationTest {
           ~ record.modifiedIndex() ~ 0 \
           ~ reservation.ReadVisibilityTest ~ readAndListingWaitUntilTheRecordIsVisible ~ the read did not wait
           list a record before it is visible ~ reservation/request/ReservationReader \
-          ~ log.getAppliedIndex(), reply, () -> reply.complete(page) ~ 0, reply, () -> reply.complete(page) \
+          ~ log.getAppliedIndex(), reply, () -> reply.complete(result) ~ 0, reply, () -> reply.complete(result) \
           ~ reservation.ReadVisibilityTest ~ readAndListingWaitUntilTheRecordIsVisible ~ the listing did not wait
           read a release before it is visible ~ reservation/request/ReservationReader \
           ~ state.getLastWriteIndex(id) ~ 0 \
