@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.Emulator;
+import org.netquorum.emulator.SoftHeapLimit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -37,10 +38,13 @@ final class EmulatorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var _ =
+    try (Emulator emulator =
         new Emulator(ClusterFile.read(directory), id, ruleChangesPerSecond, allowsRemoteControl)) {
-      Thread.currentThread().join();
+      SoftHeapLimit heapLimit = new SoftHeapLimit();
+      while (true) {
+        heapLimit.setRuleCount(emulator.countRules());
+        Thread.sleep(1000);
+      }
     }
-    return 0;
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
@@ -25,6 +26,7 @@ public final class Emulator implements AutoCloseable {
 
   private final EventLoopScheduler switchThread;
   private final ControlChannels channels;
+  private final EmulatedNetwork network;
   private final Server server;
 
   /**
@@ -59,7 +61,7 @@ public final class Emulator implements AutoCloseable {
     }
     switchThread = new EventLoopScheduler("switches");
     EventLoop eventLoop = switchThread.getEventLoop();
-    EmulatedNetwork network =
+    network =
         new EmulatedNetwork(
             layout.inventory,
             index -> layout.getEmulatorIndex(index) == emulatorIndex,
@@ -91,8 +93,15 @@ public final class Emulator implements AutoCloseable {
           long nowNanos = System.nanoTime();
           connectors.forEach(connector -> connector.maintainConnections(nowNanos));
         });
-    repeatTask(TRAFFIC_TICK_MILLIS, new TrafficExchange(network, layout, channels, eventLoop));
+    repeatTask(TRAFFIC_TICK_MILLIS, new TrafficExchange(network, layout, channels, switchThread));
     LOGGER.info("emulator {} hosts {} switches", id, connectors.size());
+  }
+
+  /** Returns the number of rules in all switches, without the static ones. */
+  public long countRules() {
+    return CompletableFuture.supplyAsync(network::getStatus, switchThread.getEventLoop())
+        .join()
+        .getRuleCount();
   }
 
   @Override

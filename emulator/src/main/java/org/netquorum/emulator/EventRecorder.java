@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
-import org.netquorum.emulator.wire.Rule;
 import org.netquorum.switchmodel.FlowRule;
 import org.netquorum.switchmodel.OpenFlow;
 
@@ -55,13 +54,12 @@ final class EventRecorder {
   }
 
   /** Records one effect of an accepted command; {@code rule} is null if it affected no rule. */
-  void recordCommand(Event.Type type, ControllerConnection connection, @Nullable FlowRule changed) {
+  void recordCommand(Event.Type type, ControllerConnection connection, @Nullable FlowRule rule) {
     EmulatedSwitch device = connection.device;
     long timeMicros =
-        changed != null && type == Event.Type.RULE_ADDED
-            ? changed.getAddedMicros()
+        rule != null && type == Event.Type.RULE_ADDED
+            ? rule.getAddedMicros()
             : device.getTimeMicros();
-    Rule rule = changed == null ? null : RuleMessages.createMessage(changed);
     int port = rule == null ? 0 : rule.getOutPort();
     commands.recordEvent(type, timeMicros, device, port, connection, connection.generation, rule);
     if (device.lastWriter != connection) {

@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventPage;
-import org.netquorum.emulator.wire.Rule;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.switchmodel.FlowRule;
 import org.netquorum.switchmodel.OpenFlow;
 
 /** The most recent events of one log, packed into arrays that are allocated on first use. */
@@ -31,7 +31,7 @@ final class EventRing {
       int port,
       @Nullable ControllerConnection connection,
       long generation,
-      @Nullable Rule rule) {
+      @Nullable FlowRule rule) {
     int chunkIndex = getChunkIndex(endSequence);
     if (chunks[chunkIndex] == null) {
       chunks[chunkIndex] = new long[CHUNK_EVENT_COUNT * WORDS_PER_EVENT];
@@ -44,7 +44,7 @@ final class EventRing {
     chunk[offset + 1] = (long) device.index << 32 | Integer.toUnsignedLong(port);
     chunk[offset + 2] = generation;
     chunk[offset + 3] = device.getGeneration();
-    chunk[offset + 4] = rule == null ? 0 : rule.getCookie();
+    chunk[offset + 4] = rule == null ? 0 : rule.cookie;
     chunk[offset + 5] = labels << 24 | sender << 4 | type.getNumber();
   }
 

@@ -7,7 +7,7 @@ import org.netquorum.switchmodel.FlowMatch;
 import org.netquorum.switchmodel.FlowRule;
 import org.netquorum.switchmodel.OpenFlow;
 
-/** Summarizes a rule for dumps and event logs. Of several actions of a kind, the last counts. */
+/** Summarizes a rule for dumps. Of several actions of a kind, the last counts. */
 final class RuleMessages {
   private RuleMessages() {}
 
@@ -26,14 +26,13 @@ final class RuleMessages {
             .setIpv4Destination((int) match.getValue(Field.IPV4_DESTINATION))
             .setIpv4DestinationMask((int) match.getMask(Field.IPV4_DESTINATION))
             .setMeterId(rule.getMeterId())
+            .setOutPort(rule.getOutPort())
+            .setOutLabel(rule.getOutLabel())
             .setTimeUs(rule.getAddedMicros());
     for (Action action : rule.decodeActions()) {
       switch (action) {
-        case Action.Output output -> message.setOutPort(output.port());
-        case Action.SetField set when set.field() == Field.MPLS_LABEL ->
-            message.setOutLabel((int) set.value());
         case Action.SetQueue set -> message.setQueueId(set.queueId());
-        case Action.PopMpls _ -> message.setPopsLabel(true).setOutLabel(0);
+        case Action.PopMpls _ -> message.setPopsLabel(true);
         case Action.Simple.PUSH_MPLS -> message.setPushesLabel(true);
         default -> {}
       }

@@ -4,30 +4,37 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.netquorum.emulator.wire.Empty;
 import org.netquorum.emulator.wire.TrafficBatch;
+import org.netquorum.transport.EventLoopScheduler;
 
 /**
- * Propagates traffic changes periodically, and sends those that leave the process to their host.
+ * Propagates traffic changes periodically, and sends those that leave the process to their host. It
+ * works in short tasks, so that a burst of changes does not delay the replies of the switches.
  */
 final class TrafficExchange implements Runnable {
   private static final int MAX_BATCH_FLOW_COUNT = 50_000;
 
+  /** Ends the propagation around a forwarding loop; the next period continues it. */
+  private static final int MAX_TASKS_PER_PERIOD = 256;
+
   private final EmulatedNetwork network;
   private final NetworkLayout layout;
   private final ControlChannels channels;
-  private final Executor switchThread;
+  private final EventLoopScheduler switchThread;
   private final Int2ObjectOpenHashMap<LongOpenHashSet> unsentFlows = new Int2ObjectOpenHashMap<>();
 
   /** One call at a time per process keeps the rates of a flow in order. */
   private final BitSet busyEmulators = new BitSet();
 
+  private boolean isPropagating;
+  private int taskCount;
+
   TrafficExchange(
       EmulatedNetwork network,
       NetworkLayout layout,
       ControlChannels channels,
-      Executor switchThread) {
+      EventLoopScheduler switchThread) {
     this.network = network;
     this.layout = layout;
     this.channels = channels;
@@ -36,11 +43,23 @@ final class TrafficExchange implements Runnable {
 
   @Override
   public void run() {
-    network.traffic.propagateChanges(this::queueFlow);
+    taskCount = 0;
+    if (!isPropagating) {
+      propagateChanges();
+    }
     for (var entry : unsentFlows.int2ObjectEntrySet()) {
       if (!entry.getValue().isEmpty() && !busyEmulators.get(entry.getIntKey())) {
         sendFlows(entry.getIntKey(), entry.getValue());
       }
+    }
+  }
+
+  private void propagateChanges() {
+    isPropagating =
+        !network.traffic.propagateChanges(this::queueFlow) && ++taskCount < MAX_TASKS_PER_PERIOD;
+    if (isPropagating) {
+      // A timer, unlike execute, lets the event loop poll its sockets between two tasks.
+      switchThread.schedule(1, this::propagateChanges);
     }
   }
 
@@ -74,6 +93,6 @@ final class TrafficExchange implements Runnable {
                 flows.addAll(batch.getKeysList());
               }
             },
-            switchThread);
+            switchThread.getEventLoop());
   }
 }

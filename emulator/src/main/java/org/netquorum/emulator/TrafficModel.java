@@ -4,11 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,11 @@ import org.netquorum.switchmodel.Packet;
  * same labels, apart from the bottom one of a stack; only flows that changed are propagated.
  */
 final class TrafficModel {
-  /** Ends the propagation around a forwarding loop; the next call continues it. */
-  private static final int MAX_ROUND_COUNT = 256;
+  /** One call of {@link #propagateChanges} takes this many switches, and at least as many flows. */
+  private static final int BATCH_SIZE = 256;
+
+  /** A call takes this fraction of a larger backlog, which bounds that if calls are rare. */
+  private static final int BACKLOG_DIVISOR = 8;
 
   // A flow's key holds the top label, the second one or 0, IS_STACK, and the directed link.
   private static final int LABEL_BITS = 20;
@@ -70,8 +72,8 @@ final class TrafficModel {
   private final Long2LongOpenHashMap remoteRatesKbps = new Long2LongOpenHashMap();
 
   private final BitSet changedPorts = new BitSet();
-  private final List<SwitchTraffic> changedSwitches = new ArrayList<>();
-  private LongArrayList changedFlows = new LongArrayList();
+  private final ArrayDeque<SwitchTraffic> changedSwitches = new ArrayDeque<>();
+  private final LongArrayFIFOQueue changedFlows = new LongArrayFIFOQueue();
 
   TrafficModel(EmulatedNetwork network, Inventory inventory) {
     this.network = network;
@@ -125,24 +127,28 @@ final class TrafficModel {
     changeFlowRate(flow, rateKbps - (stream == null ? 0 : stream.offeredKbps));
   }
 
-  /** Carries the changes downstream; passes each changed flow that leaves the process. */
-  void propagateChanges(LongConsumer remoteFlowConsumer) {
-    changedSwitches.forEach(this::applyChanges);
-    changedSwitches.clear();
-    changedPorts.clear();
-    for (int round = 0; round < MAX_ROUND_COUNT && !changedFlows.isEmpty(); round++) {
-      LongArrayList flows = changedFlows;
-      changedFlows = new LongArrayList();
-      for (int index = 0; index < flows.size(); index++) {
-        long flow = flows.getLong(index);
-        EmulatedSwitch target = network.findHostedSwitch(inventory.getTarget(getLink(flow)));
-        if (target == null) {
-          remoteFlowConsumer.accept(flow);
-        } else {
-          routeArrival(getTraffic(target), flow);
-        }
+  /**
+   * Carries some of the changes downstream, and passes each changed flow that leaves the process.
+   * Returns whether all are done.
+   */
+  boolean propagateChanges(LongConsumer remoteFlowConsumer) {
+    for (int count = 0; count < BATCH_SIZE && !changedSwitches.isEmpty(); count++) {
+      applyChanges(changedSwitches.remove());
+    }
+    if (changedSwitches.isEmpty()) {
+      changedPorts.clear();
+    }
+    int maxFlowCount = Math.max(BATCH_SIZE, changedFlows.size() / BACKLOG_DIVISOR);
+    for (int count = 0; count < maxFlowCount && !changedFlows.isEmpty(); count++) {
+      long flow = changedFlows.dequeueLong();
+      EmulatedSwitch target = network.findHostedSwitch(inventory.getTarget(getLink(flow)));
+      if (target == null) {
+        remoteFlowConsumer.accept(flow);
+      } else {
+        routeArrival(getTraffic(target), flow);
       }
     }
+    return changedSwitches.isEmpty() && changedFlows.isEmpty();
   }
 
   /** Marks the flows that a rule without a meter may take: none for a sentinel or a probe rule. */
@@ -150,7 +156,7 @@ final class TrafficModel {
     SwitchTraffic traffic = markSwitch(device);
     int reverseLink = device.ports.findLink((int) rule.match.getValue(Field.IN_PORT));
     if (rule.match.hasField(Field.MPLS_LABEL) && reverseLink >= 0 && !traffic.hasHadStack) {
-      changedFlows.add((long) (reverseLink ^ 1) << LINK_SHIFT | rule.getInLabel());
+      changedFlows.enqueue((long) (reverseLink ^ 1) << LINK_SHIFT | rule.getInLabel());
     } else if (rule.match.hasField(Field.MPLS_LABEL)) {
       traffic.changedLabels.add(rule.getInLabel());
     } else if (rule.match.getValue(Field.ETHER_TYPE) == OpenFlow.ETHER_TYPE_MPLS
@@ -181,7 +187,7 @@ final class TrafficModel {
                 || traffic.changedLabels.contains(getLabel(flow, 0))
                 || traffic.changedLabels.contains(getLabel(flow, 1))
                 || (traffic.hasChangedPort && hasChangedPort(entry.getValue()))) {
-              changedFlows.add(flow);
+              changedFlows.enqueue(flow);
             }
           });
     }
@@ -260,7 +266,7 @@ final class TrafficModel {
       remoteRatesKbps.remove(flow);
     }
     counters.changeRate(getLink(flow), deltaKbps);
-    changedFlows.add(flow);
+    changedFlows.enqueue(flow);
   }
 
   private SwitchTraffic markSwitch(EmulatedSwitch device) {

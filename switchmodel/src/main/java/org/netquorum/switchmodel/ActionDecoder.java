@@ -1,11 +1,9 @@
 package org.netquorum.switchmodel;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.netquorum.switchmodel.Action.Simple;
 
 /** Decodes the instructions of one rule or one action list, and checks them against a match. */
@@ -34,21 +32,35 @@ final class ActionDecoder {
     INSTRUCTION_METER, INSTRUCTION_APPLY_ACTIONS, INSTRUCTION_WRITE_METADATA, INSTRUCTION_GOTO_TABLE
   };
 
-  /** The first is {@code load:0->in_port}. */
-  private static final Map<ByteBuf, Action> NICIRA_ACTIONS =
-      Map.of(
-          parseHex("ffff0018000023200007000f000000020000000000000000"),
-          new Action.SetField(Field.IN_PORT, 0),
-          parseHex("ffff001800002320001b0000000008020010000000000000"),
-          Simple.SAVE_VLAN_TCI,
-          parseHex("ffff001800002320001c0000000008020010000000000000"),
-          Simple.RESTORE_VLAN_TCI,
-          parseHex("ffff002000002320002a000000000000ffff001000002320002f00000000fffe"),
-          Simple.COMMIT_CHANGES);
+  /** {@code words} is the encoding of {@code action}. */
+  private record NiciraAction(long[] words, Action action) {
+    NiciraAction(String hexEncoding, Action action) {
+      this(parseWords(hexEncoding), action);
+    }
+
+    /** The first word holds the length, so no word beyond the action is read. */
+    boolean isEncodedAt(ByteBuf input, int offset) {
+      int index = 0;
+      while (index < words.length && input.getLong(offset + 8 * index) == words[index]) {
+        index++;
+      }
+      return index == words.length;
+    }
+  }
+
+  /** The third is {@code load:0->in_port}. */
+  private static final NiciraAction[] NICIRA_ACTIONS = {
+    new NiciraAction("ffff001800002320001b0000000008020010000000000000", Simple.SAVE_VLAN_TCI),
+    new NiciraAction("ffff001800002320001c0000000008020010000000000000", Simple.RESTORE_VLAN_TCI),
+    new NiciraAction(
+        "ffff0018000023200007000f000000020000000000000000", new Action.SetField(Field.IN_PORT, 0)),
+    new NiciraAction(
+        "ffff002000002320002a000000000000ffff001000002320002f00000000fffe", Simple.COMMIT_CHANGES)
+  };
 
   private final ByteBuf input;
   private final boolean isOpenVSwitch;
-  private final List<Action> actions = new ArrayList<>();
+  private final List<Action> actions = new ArrayList<>(10);
 
   // What is known of the packet at the current action.
   private int etherType;
@@ -66,7 +78,8 @@ final class ActionDecoder {
     int end = input.writerIndex();
     ErrorCode.TOO_MANY_ACTIONS.require(end - offset <= MAX_LENGTH);
     int decodedLength = 0;
-    for (int type : INSTRUCTION_ORDER) {
+    for (int index = 0; index < INSTRUCTION_ORDER.length && decodedLength < end - offset; index++) {
+      int type = INSTRUCTION_ORDER[index];
       for (int position = offset; position < end; ) {
         int next = findElementEnd(position, end, ErrorCode.BAD_INSTRUCTION_LENGTH);
         if (input.getUnsignedShort(position) == type) {
@@ -115,11 +128,12 @@ final class ActionDecoder {
     }
     if (type == ACTION_EXPERIMENTER) {
       ErrorCode.BAD_ACTION_EXPERIMENTER.require(isOpenVSwitch);
-      Action action = NICIRA_ACTIONS.get(input.slice(offset, length));
-      if (action == null) {
-        throw new ErrorCode.RejectedException(ErrorCode.BAD_ACTION_EXPERIMENTER_TYPE);
+      for (NiciraAction known : NICIRA_ACTIONS) {
+        if (known.isEncodedAt(input, offset)) {
+          return known.action();
+        }
       }
-      return action;
+      throw new ErrorCode.RejectedException(ErrorCode.BAD_ACTION_EXPERIMENTER_TYPE);
     }
     ErrorCode.BAD_ACTION_LENGTH.require(length == (type == ACTION_OUTPUT ? 16 : 8));
     int argument = input.getInt(offset + 4);
@@ -193,7 +207,9 @@ final class ActionDecoder {
     return position + length;
   }
 
-  private static ByteBuf parseHex(String text) {
-    return Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(text));
+  private static long[] parseWords(String hex) {
+    return IntStream.range(0, hex.length() / 16)
+        .mapToLong(index -> Long.parseUnsignedLong(hex, 16 * index, 16 * index + 16, 16))
+        .toArray();
   }
 }

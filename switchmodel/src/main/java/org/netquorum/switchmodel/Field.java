@@ -23,6 +23,13 @@ public enum Field {
   static final List<Field> ALL = List.of(values());
   static final int HAS_MASK = 0x100;
 
+  private static final int BASIC_CLASS = 0x8000;
+  private static final @Nullable Field[] BY_NUMBER = new Field[128];
+
+  static {
+    ALL.forEach(field -> BY_NUMBER[field.header >>> 9 & 0x7f] = field);
+  }
+
   final int byteCount;
   final int header;
   final long fullMask;
@@ -30,19 +37,14 @@ public enum Field {
 
   Field(int number, int bitCount, boolean isMaskable) {
     byteCount = bitCount == 20 ? 4 : (bitCount + 7) / 8;
-    header = 0x8000 << 16 | number << 9 | byteCount;
+    header = BASIC_CLASS << 16 | number << 9 | byteCount;
     fullMask = -1L >>> (64 - bitCount);
     this.isMaskable = isMaskable;
   }
 
   /** Returns the field of an OXM header, whatever its mask bit and length are. */
   static @Nullable Field findField(int header) {
-    for (int index = 0; index < ALL.size(); index++) {
-      if (ALL.get(index).header >>> 9 == header >>> 9) {
-        return ALL.get(index);
-      }
-    }
-    return null;
+    return header >>> 16 == BASIC_CLASS ? BY_NUMBER[header >>> 9 & 0x7f] : null;
   }
 
   /** Returns whether a packet of {@code etherType} has this field. */
@@ -56,6 +58,9 @@ public enum Field {
   }
 
   long readValue(ByteBuf input, int offset) {
+    if (byteCount == 4) {
+      return input.getUnsignedInt(offset);
+    }
     long value = 0;
     for (int index = 0; index < byteCount; index++) {
       value = value << 8 | input.getUnsignedByte(offset + index);

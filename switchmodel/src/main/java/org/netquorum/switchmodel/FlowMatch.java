@@ -2,10 +2,15 @@ package org.netquorum.switchmodel;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** An immutable match. Two matches of the same packets are equal, whatever their encodings were. */
 public final class FlowMatch {
   public static final FlowMatch ANY = new FlowMatch(0, 0, new long[0]);
+
+  /** The results of {@link #clearValues} that have no partial mask, by {@link #fieldBits}. */
+  private static final Map<Integer, FlowMatch> SHARED_MASKS = new ConcurrentHashMap<>();
 
   /** The bit {@code 1 << ordinal} of each matched field, and of each that has a partial mask. */
   private final int fieldBits;
@@ -144,15 +149,35 @@ public final class FlowMatch {
         && Arrays.equals(words, first, words.length, other.words, first, words.length);
   }
 
-  /** Returns the only match with these masks that {@code packet} satisfies. */
-  FlowMatch applyMasks(Packet packet) {
+  /**
+   * Returns these masks with zero values. All switches share the usual results, in the CPU cache.
+   */
+  FlowMatch clearValues() {
     long[] newWords = words.clone();
+    Arrays.fill(newWords, 0, Integer.bitCount(fieldBits), 0);
+    FlowMatch masks = new FlowMatch(fieldBits, maskedBits, newWords);
+    return maskedBits == 0 ? SHARED_MASKS.computeIfAbsent(fieldBits, _ -> masks) : masks;
+  }
+
+  /** Returns the hash code of the only match with these masks that {@code packet} satisfies. */
+  int hashPacket(Packet packet) {
+    long hash = fieldBits;
+    for (int bits = fieldBits; bits != 0; bits &= bits - 1) {
+      Field field = getFirstField(bits);
+      hash = addToHash(hash, packet.getField(field) & getMask(field));
+    }
+    return finishHash(hash, Integer.bitCount(fieldBits));
+  }
+
+  boolean matchesPacket(Packet packet) {
     int index = 0;
     for (int bits = fieldBits; bits != 0; bits &= bits - 1) {
       Field field = getFirstField(bits);
-      newWords[index++] = packet.getField(field) & getMask(field);
+      if ((packet.getField(field) & getMask(field)) != words[index++]) {
+        return false;
+      }
     }
-    return new FlowMatch(fieldBits, maskedBits, newWords);
+    return true;
   }
 
   /** Writes the {@code ofp_match} in the field order of Open vSwitch. */
@@ -182,12 +207,7 @@ public final class FlowMatch {
 
   @Override
   public int hashCode() {
-    // Ports and labels are small and dense, so Arrays.hashCode would collide for most of them.
-    long hash = fieldBits;
-    for (long word : words) {
-      hash = (hash + word) * 0x9e3779b97f4a7c15L;
-    }
-    return Long.hashCode(hash);
+    return finishHash(fieldBits, 0);
   }
 
   @Override
@@ -197,6 +217,20 @@ public final class FlowMatch {
         .map(field -> "%s=%#x/%#x".formatted(field, getValue(field), getMask(field)))
         .toList()
         .toString();
+  }
+
+  /** Adds the words from {@code firstIndex} on. */
+  private int finishHash(long partialHash, int firstIndex) {
+    long hash = partialHash;
+    for (int index = firstIndex; index < words.length; index++) {
+      hash = addToHash(hash, words[index]);
+    }
+    return Long.hashCode(hash);
+  }
+
+  /** Ports and labels are small and dense, so Arrays.hashCode would collide for most of them. */
+  private static long addToHash(long hash, long word) {
+    return (hash + word) * 0x9e3779b97f4a7c15L;
   }
 
   private static Field getFirstField(int bits) {

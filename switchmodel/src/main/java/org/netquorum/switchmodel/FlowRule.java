@@ -18,12 +18,15 @@ public final class FlowRule {
   public final FlowMatch match;
   public final long cookie;
   final byte[] instructions;
+  final int matchHash;
 
   // Set once, before the rule is added.
   char flags;
   char idleTimeoutSeconds;
   char hardTimeoutSeconds;
   int meterId;
+  private int outPort;
+  private int outLabel;
   long addedMicros;
 
   /** When a packet last matched, or the rule was created; the idle timeout counts from then. */
@@ -35,7 +38,7 @@ public final class FlowRule {
   /** The rule has left the tables, and only the flow cache forwards by it. */
   boolean isRemoved;
 
-  /** The next entry with the same match in {@link FlowTable}. */
+  /** The next entry of its chain in {@link RuleHash}. */
   @Nullable FlowRule next;
 
   /** The index in its cookie group of the {@link FlowTable}. */
@@ -47,6 +50,7 @@ public final class FlowRule {
     this.match = match;
     this.cookie = cookie;
     this.instructions = instructions;
+    matchHash = match.hashCode();
   }
 
   /** Creates a rule that outputs unchanged packets; 0 omits the meter or the output. */
@@ -61,8 +65,23 @@ public final class FlowRule {
       encoded.writeShort(ActionDecoder.ACTION_OUTPUT).writeShort(16).writeInt(outPort).writeLong(0);
     }
     FlowRule rule = new FlowRule(tableId, priority, match, cookie, ByteBufUtil.getBytes(encoded));
-    rule.meterId = meterId;
+    rule.summarizeActions(rule.decodeActions());
     return rule;
+  }
+
+  /** Keeps what is read at each change of the rule, so that it needs no second decoding. */
+  void summarizeActions(List<Action> actions) {
+    for (Action action : actions) {
+      if (action instanceof Action.ApplyMeter(int id)) {
+        meterId = id;
+      } else if (action instanceof Action.Output output) {
+        outPort = output.port();
+      } else if (action instanceof Action.SetField set && set.field() == Field.MPLS_LABEL) {
+        outLabel = (int) set.value();
+      } else if (action instanceof Action.PopMpls) {
+        outLabel = 0;
+      }
+    }
   }
 
   /** Returns the instructions and their actions, in the order of execution. */
@@ -74,6 +93,16 @@ public final class FlowRule {
   /** Returns 0 without a meter. */
   public int getMeterId() {
     return meterId;
+  }
+
+  /** Returns the port of the last output action, or 0. */
+  public int getOutPort() {
+    return outPort;
+  }
+
+  /** Returns the last label that the rule sets, or 0 if there is none or a pop follows it. */
+  public int getOutLabel() {
+    return outLabel;
   }
 
   /** Returns when the rule was added or replaced. */
@@ -99,6 +128,8 @@ public final class FlowRule {
   FlowRule copyWithInstructions(FlowRule other) {
     FlowRule copy = new FlowRule(tableId, priority, match, cookie, other.instructions);
     copy.meterId = other.meterId;
+    copy.outPort = other.outPort;
+    copy.outLabel = other.outLabel;
     copy.flags = flags;
     copy.idleTimeoutSeconds = idleTimeoutSeconds;
     copy.hardTimeoutSeconds = hardTimeoutSeconds;

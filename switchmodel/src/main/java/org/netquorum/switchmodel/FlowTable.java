@@ -1,11 +1,11 @@
 package org.netquorum.switchmodel;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +19,14 @@ final class FlowTable {
   private static final int MAX_MEAN_GROUP_SIZE = 128;
   private static final long COOKIE_PREFIX_MASK = 0xffffL << 48;
 
-  /** The rules of one table that have the same masks and ethertype as {@code example}. */
+  /** The rules of one table that have the same masks and ethertype. */
   private static final class Subtable {
     final int tableId;
 
     /** 0 if the rules match any. */
     final int etherType;
 
-    final FlowMatch example;
+    final FlowMatch masks;
     int ruleCount;
 
     /** An upper bound, which a removal does not lower. */
@@ -35,12 +35,11 @@ final class FlowTable {
     Subtable(FlowRule rule) {
       tableId = rule.tableId;
       etherType = (int) rule.match.getValue(Field.ETHER_TYPE);
-      example = rule.match;
+      masks = rule.match.clearValues();
     }
   }
 
-  private final Object2ObjectOpenHashMap<FlowMatch, FlowRule> rulesByMatch =
-      new Object2ObjectOpenHashMap<>(4);
+  private final RuleHash rulesByMatch = new RuleHash();
 
   /** By descending {@code maxPriority}. */
   private final List<Subtable> subtables = new ArrayList<>(4);
@@ -62,7 +61,7 @@ final class FlowTable {
 
   /** Adds a rule; its table must hold none with the same match and priority. */
   void addRule(FlowRule rule) {
-    rule.next = rulesByMatch.put(rule.match, rule);
+    rulesByMatch.addRule(rule);
     Subtable subtable = getSubtable(rule);
     subtable.ruleCount++;
     if (rule.priority > subtable.maxPriority) {
@@ -93,17 +92,7 @@ final class FlowTable {
 
   /** Forgets a removed rule. */
   void evictRule(FlowRule rule) {
-    FlowRule previous = rulesByMatch.get(rule.match);
-    if (previous != rule) {
-      while (Objects.requireNonNull(previous).next != rule) {
-        previous = previous.next;
-      }
-      previous.next = rule.next;
-    } else if (rule.next == null) {
-      rulesByMatch.remove(rule.match);
-    } else {
-      rulesByMatch.put(rule.match, rule.next);
-    }
+    rulesByMatch.removeRule(rule);
     Subtable subtable = getSubtable(rule);
     if (--subtable.ruleCount == 0) {
       subtables.remove(subtable);
@@ -112,9 +101,14 @@ final class FlowTable {
 
   /** Returns the rule with exactly this table, priority and match. */
   @Nullable FlowRule findRule(int tableId, int priority, FlowMatch match) {
-    FlowRule rule = rulesByMatch.get(match);
+    int matchHash = match.hashCode();
+    FlowRule rule = rulesByMatch.getChain(matchHash);
     while (rule != null
-        && (rule.isRemoved || rule.tableId != tableId || rule.priority != priority)) {
+        && (rule.matchHash != matchHash
+            || rule.isRemoved
+            || rule.tableId != tableId
+            || rule.priority != priority
+            || !rule.match.equals(match))) {
       rule = rule.next;
     }
     return rule;
@@ -132,11 +126,13 @@ final class FlowTable {
           || (subtable.etherType != 0 && subtable.etherType != etherType)) {
         continue;
       }
-      FlowRule rule = rulesByMatch.get(subtable.example.applyMasks(packet));
-      for (; rule != null; rule = rule.next) {
-        if (rule.tableId == tableId
+      int matchHash = subtable.masks.hashPacket(packet);
+      for (FlowRule rule = rulesByMatch.getChain(matchHash); rule != null; rule = rule.next) {
+        if (rule.matchHash == matchHash
+            && rule.tableId == tableId
             && (lookup == Lookup.CACHE ? rule.cachedMicros != FlowRule.NOT_CACHED : !rule.isRemoved)
-            && (best == null || rule.priority > best.priority)) {
+            && (best == null || rule.priority > best.priority)
+            && rule.match.matchesPacket(packet)) {
           best = rule;
         }
       }
@@ -164,13 +160,11 @@ final class FlowTable {
 
   List<FlowRule> listCachedRules() {
     List<FlowRule> cached = new ArrayList<>();
-    for (FlowRule first : rulesByMatch.values()) {
-      for (FlowRule rule = first; rule != null; rule = rule.next) {
-        if (rule.cachedMicros != FlowRule.NOT_CACHED) {
-          cached.add(rule);
-        }
+    rulesByMatch.forEachRule(rule -> {
+      if (rule.cachedMicros != FlowRule.NOT_CACHED) {
+        cached.add(rule);
       }
-    }
+    });
     return cached;
   }
 
@@ -183,12 +177,13 @@ final class FlowTable {
     if (!filter.testsOnlyTableAndCookie() || (filter.cookieMask() & ~COOKIE_PREFIX_MASK) != 0) {
       return selectRules(filter).size();
     }
-    return ruleCounts
-        .keySet()
-        .longStream()
-        .filter(key -> filter.matchesTableAndCookie((int) key, key))
-        .mapToInt(ruleCounts::get)
-        .sum();
+    int count = 0;
+    for (Long2IntMap.Entry entry : Long2IntMaps.fastIterable(ruleCounts)) {
+      if (filter.matchesTableAndCookie((int) entry.getLongKey(), entry.getLongKey())) {
+        count += entry.getIntValue();
+      }
+    }
+    return count;
   }
 
   private static long createCountKey(FlowRule rule) {
@@ -196,10 +191,11 @@ final class FlowTable {
   }
 
   private Subtable getSubtable(FlowRule rule) {
+    long etherType = rule.match.getValue(Field.ETHER_TYPE);
     for (Subtable subtable : subtables) {
       if (subtable.tableId == rule.tableId
-          && subtable.etherType == rule.match.getValue(Field.ETHER_TYPE)
-          && subtable.example.hasSameMasks(rule.match)) {
+          && subtable.etherType == etherType
+          && subtable.masks.hasSameMasks(rule.match)) {
         return subtable;
       }
     }

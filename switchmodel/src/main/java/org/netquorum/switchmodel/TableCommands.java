@@ -93,12 +93,12 @@ final class TableCommands {
     rule.idleTimeoutSeconds = input.getChar(26);
     rule.hardTimeoutSeconds = input.getChar(28);
     rule.flags = (char) (input.getChar(44) & OpenFlow.FLAG_SEND_FLOW_REMOVED);
-    for (Action action :
-        new ActionDecoder(input, match, model.isOpenVSwitch())
-            .decodeInstructions(tableId, offset)) {
+    List<Action> actions =
+        new ActionDecoder(input, match, model.isOpenVSwitch()).decodeInstructions(tableId, offset);
+    rule.summarizeActions(actions);
+    for (Action action : actions) {
       if (action instanceof Action.ApplyMeter(int meterId)) {
         ErrorCode.INVALID_METER.require(model.meters.containsKey(meterId));
-        rule.meterId = meterId;
       } else if (action instanceof Action.ApplyGroup(int groupId)) {
         ErrorCode.BAD_OUT_GROUP.require(model.groups.containsKey(groupId));
       }

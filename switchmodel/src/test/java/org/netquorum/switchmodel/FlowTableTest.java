@@ -1,6 +1,7 @@
 package org.netquorum.switchmodel;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,6 +59,32 @@ class FlowTableTest {
     }
     assertEquals(expected, Set.copyOf(listed));
     assertEquals(expected.size(), visitCount.get());
+  }
+
+  @Test
+  void newestRuleOfAMatchWinsAfterTheHashHasGrown() {
+    FlowTable table = new FlowTable();
+    List<FlowRule> newestRules = new ArrayList<>();
+    for (int label = 16; label < 2000; label++) {
+      FlowRule replaced = createRule(0, label, /* cookie= */ 1);
+      FlowRule newest = createRule(0, label, /* cookie= */ 2);
+      replaced.cachedMicros = 1;
+      newest.cachedMicros = 2;
+      table.addRule(replaced);
+      table.removeRule(replaced);
+      table.addRule(newest);
+      if (label % 2 == 0) {
+        table.evictRule(replaced);
+      }
+      newestRules.add(newest);
+    }
+    for (FlowRule rule : newestRules) {
+      assertEquals(rule, table.findRule(0, 1, rule.match));
+      assertEquals(
+          rule, table.matchPacket(0, new Packet().pushLabel(rule.getInLabel()), Lookup.CACHE));
+    }
+    assertNull(table.matchPacket(0, new Packet().pushLabel(2000), Lookup.TABLES));
+    assertEquals(newestRules.size() * 3 / 2, table.listCachedRules().size());
   }
 
   private static FlowRule createRule(int tableId, int label, long cookie) {
