@@ -33,6 +33,9 @@ final class IngressEntry extends RuleEntry {
 
   private @Nullable FlowRule installedRule;
 
+  /** Caches {@link #getConvertedRule}, which each evaluation needs. */
+  private @Nullable FlowRule convertedRule;
+
   /** The last change of the rule. An earlier entry of the match may just have deleted one. */
   private long changeNumber;
 
@@ -144,6 +147,15 @@ final class IngressEntry extends RuleEntry {
   @Override
   void setInstalledRule(@Nullable FlowRule rule) {
     installedRule = rule;
+    convertedRule = null;
+  }
+
+  private @Nullable FlowRule getConvertedRule() {
+    if (convertedRule == null && installedRule != null) {
+      FlowRule converted = table.getPipeline().convertRule(installedRule);
+      convertedRule = converted.equals(installedRule) ? installedRule : converted;
+    }
+    return convertedRule;
   }
 
   /** A wider match cannot forward without this rule, so its priority counts too. */
@@ -198,7 +210,7 @@ final class IngressEntry extends RuleEntry {
         records,
         context.visibility().getVisibleIndex(),
         installedRule,
-        installedRule == null ? null : table.getPipeline().convertRule(installedRule),
+        getConvertedRule(),
         getInstalledRateKbps(),
         getSpareMeterId(),
         table.getMeters().getRate(getSpareMeterId()),
