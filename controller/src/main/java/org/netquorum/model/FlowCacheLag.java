@@ -5,7 +5,8 @@ import org.netquorum.inventory.Inventory;
 
 /**
  * The time for which a switch may forward by its old rules after it has confirmed a rule change.
- * OpenFlow does not report the end of it, so an ingress owner delays its confirmation this long.
+ * An ingress owner delays its confirmation this long, unless the switch is an Open vSwitch that
+ * shows the end of its revalidation.
  */
 public record FlowCacheLag(int millis) {
   /** 1.5 times the longest lag that was measured on Open vSwitch, with 64,000 cached flows. */
@@ -15,6 +16,8 @@ public record FlowCacheLag(int millis) {
 
   /** A write waits 4.5 s for its confirmation. */
   public static final int MAX_MILLIS = 3000;
+
+  public static final FlowCacheLag MAX = new FlowCacheLag(MAX_MILLIS);
 
   public FlowCacheLag {
     if (millis < 0 || millis > MAX_MILLIS) {

@@ -26,7 +26,10 @@ public enum TableKind {
 
   /** Returns an upper bound on the entries of the switch that belong to no reservation. */
   public int countStaticEntries(Inventory inventory, int switchIndex) {
-    return this == RULES ? FIXED_RULE_COUNT + inventory.getOutgoingLinks(switchIndex).length : 0;
+    if (this != RULES) {
+      return 0;
+    }
+    return FIXED_RULE_COUNT + inventory.getOutgoingLinks(switchIndex).length + SentinelBudget.countBookedEntries(inventory, switchIndex);
   }
 
   /** Returns the limit that the inventory declares, or {@link #NO_LIMIT}. */

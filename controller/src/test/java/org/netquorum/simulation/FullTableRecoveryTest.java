@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.netquorum.model.SentinelBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ import org.netquorum.southbound.openflow.Pipeline;
  * have 100 Mbit/s, or the slower y, whose links have 1,000.
  */
 class FullTableRecoveryTest {
-  private static final int MAX_RULE_COUNT = 16;
+  private static final int MAX_RULE_COUNT = 16 + SentinelBudget.MIN_COUNT;
   private static final int FIRST_LINK_OF_X = 0;
 
   private SimulatedDeployment deployment;

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.SentinelBudget;
 import java.util.random.RandomGenerator;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
@@ -28,7 +29,7 @@ public final class Topologies {
               .count();
       node.addAccessPortsBuilder().setPort(ACCESS_PORT).setCapacityMbps(random.nextInt(80, 300));
       if (random.nextInt(4) > 0) {
-        node.setMaxRules((int) linkCount + random.nextInt(8, 20));
+        node.setMaxRules((int) linkCount + SentinelBudget.MIN_COUNT + random.nextInt(8, 20));
       }
       if (random.nextBoolean()) {
         node.setMaxMeters(random.nextInt(2, 8));

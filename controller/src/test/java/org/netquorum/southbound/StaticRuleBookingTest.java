@@ -2,6 +2,7 @@ package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.netquorum.model.SentinelBudget;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,7 +16,7 @@ import org.netquorum.southbound.rules.StaticRules;
 class StaticRuleBookingTest {
   @ParameterizedTest
   @EnumSource
-  void admissionBooksTheStaticRulesAndOneForDiscovery(Dialect dialect) {
+  void admissionBooksTheStaticRulesTheSentinelsAndOneForDiscovery(Dialect dialect) {
     List<Inventory.Switch> switches =
         List.of(
             new Inventory.Switch("a", 1, "r"),
@@ -27,7 +28,7 @@ class StaticRuleBookingTest {
     Pipeline pipeline = Pipeline.forSwitch(dialect, 254, HandoffTable.DEFAULT);
     for (int switchIndex = 0; switchIndex < switches.size(); switchIndex++) {
       assertEquals(
-          StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size() + 1,
+          StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size() + 1 + SentinelBudget.MIN_COUNT,
           TableKind.RULES.countStaticEntries(inventory, switchIndex));
     }
   }

@@ -3,6 +3,10 @@ package org.netquorum.southbound.openflow;
 import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_IPV4;
 import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_MPLS;
 
+import org.netquorum.model.SentinelBudget;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +30,9 @@ import org.netquorum.model.HandoffTable;
  * 35000-39355  IPv4 ingress rules
  * 0            sends all remaining packets to the handoff table
  * </pre>
+ *
+ * <p>The first private table holds the sentinels of Open vSwitch. They match a metadata that no
+ * packet has in table 0, so that table holds them on a switch without private tables.
  */
 public record Pipeline(Dialect dialect, int handoffTable) {
   public static final int DEFAULT_HANDOFF_TABLE = HandoffTable.DEFAULT.number();
@@ -44,6 +51,19 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   /** Above 32768, the priority of a rule whose writer states none. */
   public static final int IPV4_BASE_PRIORITY = 35_000;
+
+  public static final int SENTINEL_TIMEOUT_SECONDS = 1;
+  private static final int SENTINEL_PRIORITY = 1;
+  private static final long SENTINEL_METADATA = 0x4e51L << 48;
+
+  /** Disjoint from {@code HANDOFF_MATCH}, and in the order of the indexes. */
+  private static final List<FlowMatch> SENTINEL_MATCHES =
+      IntStream.range(0, SentinelBudget.MAX_COUNT)
+          .mapToObj(index -> FlowMatch.ANY.withField(MatchField.ofMetadata(SENTINEL_METADATA | (long) index << 16 | 1, -1)))
+          .toList();
+
+  private static final Map<FlowMatch, Integer> SENTINEL_INDEXES =
+      IntStream.range(0, SENTINEL_MATCHES.size()).boxed().collect(Collectors.toUnmodifiableMap(SENTINEL_MATCHES::get, index -> index));
 
   static final int LEGACY_IPV4_BASE_PRIORITY = 30_000;
 
@@ -184,6 +204,22 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   public static boolean isMplsDropRule(FlowRule rule) {
     return rule.equals(createMplsDropRule(rule.priority()));
+  }
+
+  /** Creates a sentinel whose cookie holds {@code revision}, with an idle timeout if it expires. */
+  public FlowRule createSentinelRule(int index, long revision, boolean expires) {
+    return new FlowRule(getSentinelTable(), SENTINEL_PRIORITY, SENTINEL_MATCHES.get(index), FlowRule.createCookie(revision), List.of(), expires ? SENTINEL_TIMEOUT_SECONDS : 0, 0, FlowRule.FLAG_SEND_FLOW_REMOVED);
+  }
+
+  /** Returns the index of the sentinel with {@code key}, or -1. */
+  public int findSentinelIndex(FlowKey key) {
+    return key.table() == getSentinelTable() && key.priority() == SENTINEL_PRIORITY
+        ? SENTINEL_INDEXES.getOrDefault(key.match(), -1)
+        : -1;
+  }
+
+  private int getSentinelTable() {
+    return isOwnedTable(getFirstPrivateTable()) ? getFirstPrivateTable() : 0;
   }
 
   /** Creates the rule that sends every packet that no other rule takes to the handoff table. */

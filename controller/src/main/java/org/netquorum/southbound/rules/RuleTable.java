@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.confirmation.SentinelPool;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -39,6 +40,7 @@ public final class RuleTable {
       Reconciler reconciler,
       Pipeline pipeline,
       FlowCache cache,
+      SentinelPool sentinels,
       RevalidationTracker revalidations,
       MeterTable meters,
       OverlapGuard overlapGuard,
@@ -190,22 +192,24 @@ public final class RuleTable {
 
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   public void attach(
-      Reconciler reconciler, TableContents actual, Pipeline pipeline, FlowCache cache) {
+      Reconciler reconciler, TableContents actual, Pipeline pipeline, FlowCache cache, SentinelPool sentinels) {
     attachment =
         new Attachment(
             reconciler,
             pipeline,
             cache,
+            sentinels,
             new RevalidationTracker(cache),
             new MeterTable(this),
             new OverlapGuard(),
             new StaticRuleSet(this),
             actual.omittedRuleCount > 0);
     addListedMeters(actual);
-    for (FlowRule rule : actual.rules) {
+    List<FlowRule> rules = sentinels.adoptSentinels(actual.rules);
+    for (FlowRule rule : rules) {
       getEntry(rule.getKey()).addListedRule(rule);
     }
-    reconciler.getOccupancy(TableKind.RULES).setListedCount(actual.getOwnRuleCount());
+    reconciler.getOccupancy(TableKind.RULES).setListedCount(rules.size() + actual.omittedRuleCount);
     reconciler.getOccupancy(TableKind.METERS).setListedCount(getMeters().getMeterCount());
     listedRules = new ForeignRules(pipeline, actual.listStaticRuleInputs()).listStaticRuleInputs();
     updateStaticRules();
@@ -225,6 +229,7 @@ public final class RuleTable {
                     : entry.getPriority());
     reconciler.start(entries);
     getMeters().deleteUnreferenced();
+    context.scheduler().execute(sentinels::updateSentinels);
   }
 
   /**
@@ -256,6 +261,7 @@ public final class RuleTable {
   /** Forgets the state of the switch. */
   public void detach() {
     getAttachment().reconciler().close();
+    getAttachment().sentinels().close();
     attachment = null;
     listedRules = List.of();
     fixedEntries.clear();
@@ -295,30 +301,31 @@ public final class RuleTable {
   /** Returns whether the switch holds, or may just have added, a rule with {@code key}. */
   boolean isKnownRule(FlowKey key) {
     RuleEntry entry = findEntry(key);
-    return entry != null
+    return getAttachment().sentinels().isKnownRule(key) || (entry != null
         && (entry.stage == Stage.IN_FLIGHT
             || Stream.of(entry.getInstalledRule(), entry.getSupersededRule())
-                .anyMatch(rule -> rule != null && rule.getKey().equals(key)));
+                .anyMatch(rule -> rule != null && rule.getKey().equals(key))));
   }
 
   /** Returns whether the switch is known to hold exactly {@code rule}. */
   boolean isInstalled(FlowRule rule) {
     RuleEntry entry = findEntry(rule.getKey());
-    return entry != null && rule.equals(entry.getInstalledRule());
+    return getAttachment().sentinels().isInstalled(rule) || (entry != null && rule.equals(entry.getInstalledRule()));
   }
 
   /** Returns whether the known rules explain {@code ruleCount} rules with our cookie. */
   boolean matchesRuleCount(long ruleCount) {
-    return ruleCount
-        == getAttachment().reconciler().getOccupancy(TableKind.RULES).getInstalledCount();
+    long missingCount = getAttachment().reconciler().getOccupancy(TableKind.RULES).getInstalledCount() - ruleCount;
+    return missingCount == 0 || (missingCount == 1 && getAttachment().sentinels().awaitsExpiry());
   }
 
   /** Returns a new, mutable set of the installed rules that no command in flight changes. */
   Set<FlowRule> collectInstalledRules() {
-    return streamEntries()
+    Stream<FlowRule> entryRules = streamEntries()
         .filter(entry -> entry.stage != Stage.IN_FLIGHT)
         .map(RuleEntry::getInstalledRule)
-        .filter(Objects::nonNull)
+        .filter(Objects::nonNull);
+    return Stream.concat(entryRules, getAttachment().sentinels().streamInstalledRules())
         .collect(Collectors.toCollection(HashSet::new));
   }
 

@@ -38,10 +38,6 @@ public final class TableContents {
     }
   }
 
-  int getOwnRuleCount() {
-    return rules.size() + omittedRuleCount;
-  }
-
   /** Returns the foreign rules, and ours that belong to no reservation. */
   public List<FlowRule> listStaticRuleInputs() {
     return Stream.concat(foreignRules.stream(), rules.stream().filter(rule -> rule.hasCookieOf(0)))

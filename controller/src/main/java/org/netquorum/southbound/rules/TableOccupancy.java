@@ -33,12 +33,24 @@ final class TableOccupancy {
   /** The deletions in flight, and the additions in flight that got a free entry. */
   private int awaitedCount;
 
+  /** The sentinels among {@code installedCount}, and the free entries that they need. */
+  private int sentinelCount;
+
+  private int reservedCount;
+
   TableOccupancy(TableLimit limit) {
     this.limit = limit;
   }
 
+  /** {@code count} excludes the sentinels. */
   void setListedCount(int count) {
-    installedCount = count;
+    installedCount = count + sentinelCount;
+  }
+
+  void setSentinelCounts(int heldCount, int missingCount) {
+    installedCount += heldCount - sentinelCount;
+    sentinelCount = heldCount;
+    reservedCount = missingCount;
   }
 
   TableLimit getLimit() {
@@ -49,8 +61,13 @@ final class TableOccupancy {
     return installedCount;
   }
 
-  /** Returns the entries below the limit that nothing holds or is being added to. */
+  /** Returns the free entries that the sentinels do not need. */
   int getFreeCount() {
+    return getFreeCountWithReserve() - reservedCount;
+  }
+
+  /** Returns the entries below the limit that nothing holds or is being added to. */
+  int getFreeCountWithReserve() {
     return limit.get() - installedCount - inFlightAdditionCount;
   }
 

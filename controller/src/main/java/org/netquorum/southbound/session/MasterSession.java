@@ -1,5 +1,9 @@
 package org.netquorum.southbound.session;
 
+import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.rules.SentinelEntries;
+import org.netquorum.southbound.confirmation.ObservedFlowCache;
+import org.netquorum.southbound.confirmation.SentinelPool;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +69,6 @@ final class MasterSession {
   private final SwitchSession session;
   private final SwitchMonitor monitor;
   private final ForeignRuleAudit foreignAudit;
-  private final FlowCache flowCache;
   private final SurplusRuleLimiter.Account surplusRules;
   private State state = State.STOPPED;
 
@@ -87,6 +90,7 @@ final class MasterSession {
   private TableContents contents = new TableContents();
   private @Nullable CommandWriter writer;
   private @Nullable Reconciler reconciler;
+  private @Nullable SentinelPool sentinels;
   private @Nullable MeterAudit audit;
   private @Nullable Runnable handoverFinishAction;
   private @Nullable RuleAudit ruleAudit;
@@ -98,15 +102,13 @@ final class MasterSession {
     this.session = session;
     monitor = new SwitchMonitor(context, owned, session);
     foreignAudit = new ForeignRuleAudit(context, owned, session);
-    flowCache = new TimedFlowCache(context.scheduler(), this::getFlowCacheLag);
     surplusRules = context.surplusRules().new Account();
   }
 
+  /** Open vSwitch depends on this lag only if it has no sentinel, so that gets the longest one. */
   private FlowCacheLag getFlowCacheLag() {
-    return context
-        .clusterFlowCacheLag()
-        .get()
-        .forSwitch(context.inventory().get(), owned.getIndex());
+    FlowCacheLag lag = session.getDialect() == Dialect.OPEN_VSWITCH ? FlowCacheLag.MAX : context.clusterFlowCacheLag().get();
+    return lag.forSwitch(context.inventory().get(), owned.getIndex());
   }
 
   void start() {
@@ -184,8 +186,9 @@ final class MasterSession {
   /** Returns the time until which ticks may be skipped. */
   long tick(long nowNanos, int elapsedTicks) {
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
-    if (writer != null && reconciler != null) {
-      commandCount = writer.getInFlightCount();
+    if (writer != null && reconciler != null && sentinels != null) {
+      sentinels.updateSentinels();
+      commandCount = writer.getInFlightCount() + sentinels.getInFlightCount();
       if (graphRevision != context.inventory().get().getGraphRevision()) {
         prepareProbes();
       }
@@ -211,8 +214,10 @@ final class MasterSession {
     }
     monitor.onMessage(xid, message);
     switch (message) {
-      case Signal signal when signal == Signal.BARRIER_REPLY && reconciler != null ->
-          Objects.requireNonNull(reconciler).onBarrierReply(xid);
+      case Signal signal when signal == Signal.BARRIER_REPLY && reconciler != null -> {
+        Objects.requireNonNull(sentinels).onBarrierReply(xid);
+        Objects.requireNonNull(reconciler).onBarrierReply(xid);
+      }
       case SwitchMessage.RoleReply reply when state == State.REQUESTING_ROLE && xid == roleXid ->
           onRoleReply(reply);
       case SwitchMessage.RoleStatus status when isMaster() && status.role() != Role.MASTER ->
@@ -350,7 +355,9 @@ final class MasterSession {
       owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
       reconciler = new Reconciler(owned, writer, this::readTables);
-      owned.getRules().attach(reconciler, actual, session.getPipeline(), flowCache);
+      sentinels = new SentinelPool(context.scheduler(), session, owned.getEpoch(), new SentinelEntries(owned, session.getDialect(), reconciler));
+      FlowCache flowCache = new ObservedFlowCache(context.scheduler(), sentinels, new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
+      owned.getRules().attach(reconciler, actual, session.getPipeline(), flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       prepareProbes();
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
@@ -387,6 +394,12 @@ final class MasterSession {
    * Reconciles again after another writer, such as an operator's tool, deleted one of our rules.
    */
   private void onRuleRemoved(SwitchMessage.RuleRemoved removed) {
+    if (session.getPipeline().findSentinelIndex(removed.key()) >= 0) {
+      if (sentinels != null) {
+        sentinels.onRuleRemoved(removed);
+      }
+      return;
+    }
     // Before the records are loaded, the rule may be expected although the table lacks its entry.
     if (barrierPassed && owned.hasRecords() && owned.getRules().isRemovalExpected(removed)) {
       return;
@@ -412,7 +425,8 @@ final class MasterSession {
       reconcileIfReady();
     } else if (isTableReply(xid, rulesXid) || isTableReply(xid, metersXid)) {
       suspendSession(SwitchCondition.REFUSED_REQUEST, "refused to list its tables with " + error);
-    } else if (writer != null && ruleAudit != null) {
+    } else if (writer != null && ruleAudit != null && sentinels != null) {
+      sentinels.onError(xid);
       ruleAudit.onError(xid);
       if (ruleMove != null) {
         ruleMove.onError(xid, error);
@@ -464,6 +478,7 @@ final class MasterSession {
       owned.getRules().detach();
       writer = null;
       reconciler = null;
+      sentinels = null;
       audit = null;
       ruleAudit = null;
     }

@@ -143,7 +143,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
     return portEventCount;
   }
 
-  String getRemoteAddress() {
+  public String getRemoteAddress() {
     return connection.getRemoteAddress();
   }
 
