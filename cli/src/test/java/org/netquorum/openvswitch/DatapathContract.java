@@ -100,8 +100,10 @@ abstract class DatapathContract {
     this.directory = directory;
     testbed = new Testbed(datapath, directory);
     List<Member> members = TestMembers.createMembers(3, "west");
-    List<Path> configFiles =
-        ClusterInitializer.initialize(directory.resolve("cluster"), members, false);
+    // The userspace testbed has no network to the controllers; DeploymentIT covers TLS there.
+    boolean usesTls = datapath == Datapath.KERNEL;
+    Path clusterDirectory = directory.resolve("cluster");
+    List<Path> configFiles = ClusterInitializer.initialize(clusterDirectory, members, usesTls);
     for (Member member : members) {
       String launcher = System.getProperty("netquorum.home") + "/bin/netquorum";
       controllers.add(
@@ -110,14 +112,20 @@ abstract class DatapathContract {
               .redirectErrorStream(true)
               .redirectOutput(directory.resolve(Member.formatId(member.id()) + ".log").toFile())
               .start());
-      apiUrls.add(URI.create("http://127.0.0.1:" + member.apiPort()));
+      apiUrls.add(URI.create((usesTls ? "https" : "http") + "://127.0.0.1:" + member.apiPort()));
     }
     Map<String, List<String>> targets = new HashMap<>();
     for (String id : SWITCHES) {
       targets.put(id, createControlNetwork(id, members));
     }
     network = new DiamondNetwork(testbed, datapath, targets);
-    client = NetquorumClient.newBuilder(apiUrls).build();
+    var builder = NetquorumClient.newBuilder(apiUrls);
+    if (usesTls) {
+      builder
+          .setAuthorityCertificate(clusterDirectory.resolve("client/authority.pem"))
+          .setToken(Files.readString(clusterDirectory.resolve("client/operator.token")).strip());
+    }
+    client = builder.build();
     waitUntil(client::getStatus, status -> status.getReady());
     client.loadTopology(createTopology());
   }
@@ -348,6 +356,40 @@ abstract class DatapathContract {
       waitUntilSent(stream, 50);
       stopAndAssertDelivered("h2", stream);
     }
+  }
+
+  /**
+   * Each frame is sent right after a reply, and has a cached flow with the previous outcome. The
+   * property {@code cachedFlowCount} selects a larger cache, for a measurement.
+   */
+  @Test
+  void noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache() throws Exception {
+    int flowCount = Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 2000 : 10_000);
+    // With the defaults, Open vSwitch evicts idle flows, and slow ones instead of revalidating them.
+    changeNetwork(
+        "s1",
+        "ovs-vsctl set open_vswitch . other-config:max-idle=600000 other-config:max-revalidator=5000 other-config:n-revalidator-threads=1",
+        "ovs-vsctl remove open_vswitch . other-config max-idle max-revalidator n-revalidator-threads; ovs-appctl -t $PWD/control.sock revalidator/purge");
+    addForeignRule("s1", "table=100,udp,in_port=%d,actions=move:udp_src->reg0[0..15]".formatted(H4_PORT));
+    for (int attempt = 0; network.countCachedFlows("s1") < flowCount; attempt++) {
+      assertTrue(attempt < 30, "cached flows: " + network.countCachedFlows("s1"));
+      testbed.sendFlows("h4", flowCount);
+      // Each round raises the limit of the cache by 1,000 flows.
+      testbed.runScript("s1", "for round in {1..10}; do ovs-ofctl -O OpenFlow13 del-flows s1 table=200; ovs-appctl -t $PWD/control.sock revalidator/wait; done");
+    }
+    List<Long> installationMillis = new ArrayList<>();
+    for (int vlan = 1; vlan <= 10; vlan++) {
+      byte[] frame = createFrame("8100%04x".formatted(vlan));
+      assertDropped(frame);
+      long startNanos = System.nanoTime();
+      reservePath("cached", 1, TO_H2.toBuilder().setVlan(vlan).build());
+      installationMillis.add((System.nanoTime() - startNanos) / 1_000_000);
+      assertDelivered("h2", frame);
+      releaseReservation(client, "cached");
+      assertDropped(frame);
+    }
+    assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
+    System.out.printf("INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
   }
 
   @Test

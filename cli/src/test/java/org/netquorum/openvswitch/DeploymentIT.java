@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.openvswitch.OpenVSwitchNetwork.SWITCHES;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import org.netquorum.model.SentinelBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,7 +118,13 @@ class DeploymentIT {
     runClient("netquorum drain " + owner);
     controllers.get(owner).destroy();
     assertEquals(143, controllers.get(owner).waitFor(), "SuccessExitStatus of the unit");
+    network.sendDatagrams("h1", "198.51.100.2", 5000, 10);
+    waitUntil(() -> network.countDatagrams("h2"), count -> count == 20);
     runClient("netquorum release r1");
+    network.sendDatagrams("h1", "198.51.100.2", 5000, 10);
+    assertEquals(20, network.countDatagrams("h2"), "a cached flow outlived the release");
+    // The sentinels grow only when they are used, so the confirmations came from them.
+    assertTrue(network.runOfctl("dump-flows a").stream().filter(rule -> rule.contains(DiamondNetwork.SENTINEL_MATCH)).count() >= SentinelBudget.MIN_COUNT);
     assertFalse(network.runOfctl("dump-flows a").toString().contains("push_mpls"));
   }
 

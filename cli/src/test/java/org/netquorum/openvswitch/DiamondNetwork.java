@@ -26,6 +26,7 @@ final class DiamondNetwork {
   static final int H3_PORT = 11;
   static final int H4_PORT = 11;
   static final String STATIC_COOKIE = "cookie=0x4e51000000000000";
+  static final String SENTINEL_MATCH = "metadata=0x4e51";
   static final String H1_ADDRESS = "198.51.100.1";
   static final String H2_ADDRESS = "198.51.100.2";
   static final String H1_MAC = "02:00:00:00:00:01";
@@ -100,11 +101,15 @@ final class DiamondNetwork {
     return testbed.runScript(switchId, "ovs-ofctl -O OpenFlow13 " + arguments).lines().toList();
   }
 
-  /** Returns the rules of a switch without counters, except its static rules. */
+  /** Returns the rules of a switch without counters, except its static rules and sentinels. */
   List<String> listFlows(String switchId) {
     return runOfctl(switchId, "--no-stats --sort dump-flows " + switchId).stream()
-        .filter(line -> !line.contains(STATIC_COOKIE))
+        .filter(line -> !line.contains(STATIC_COOKIE) && !line.contains(SENTINEL_MATCH))
         .toList();
+  }
+
+  int countCachedFlows(String switchId) {
+    return Integer.parseInt(testbed.runScript(switchId, "ovs-appctl -t $PWD/control.sock dpctl/show | awk '$1 == \"flows:\" { print $2 }'").strip());
   }
 
   /** Returns the static rules of table 0. */

@@ -1,9 +1,11 @@
 package org.netquorum.openvswitch;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import java.util.List;
 import org.netquorum.model.Member;
 
-/** Runs the contract on the Linux kernel datapath, in a virtual machine. */
+/** Runs the contract on the Linux kernel datapath, in a virtual machine, over TLS. */
 class KernelDatapathTest extends DatapathContract {
   /** QEMU maps this address of the guest's network to the loopback address of this machine. */
   private static final String LOOPBACK_ALIAS = "10.0.2.2";
@@ -13,7 +15,11 @@ class KernelDatapathTest extends DatapathContract {
   }
 
   @Override
-  List<String> createControlNetwork(String switchId, List<Member> members) {
+  List<String> createControlNetwork(String switchId, List<Member> members) throws IOException {
+    for (String name : List.of("private-key.pem", "certificate.pem", "authority.pem")) {
+      String content = Files.readString(directory.resolve("cluster/switch").resolve(name));
+      testbed.runScript(switchId, "mkdir -p switch; echo '%s' >switch/%s".formatted(content, name));
+    }
     testbed.runScript(
         switchId,
         """
@@ -23,7 +29,7 @@ class KernelDatapathTest extends DatapathContract {
         """
             .formatted(switchId, 21 + DiamondNetwork.SWITCHES.indexOf(switchId)));
     return members.stream()
-        .map(member -> "tcp:" + LOOPBACK_ALIAS + ":" + member.openflowPort())
+        .map(member -> "ssl:" + LOOPBACK_ALIAS + ":" + member.openflowPort())
         .toList();
   }
 }

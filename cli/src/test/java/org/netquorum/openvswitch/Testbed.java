@@ -99,6 +99,11 @@ final class Testbed implements AutoCloseable {
         callMethod("start_stream", host, HexFormat.of().formatHex(frame), framesPerSecond).asInt());
   }
 
+  /** Sends {@code flowCount} short UDP frames that differ in their source port. */
+  void sendFlows(String host, int flowCount) {
+    callMethod("send_flows", host, HexFormat.of().formatHex(Frames.createFrame()), flowCount);
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();

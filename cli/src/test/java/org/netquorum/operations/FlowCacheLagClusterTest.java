@@ -3,6 +3,8 @@ package org.netquorum.operations;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.ClusterFile;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
@@ -37,6 +39,10 @@ class FlowCacheLagClusterTest {
               .map(SwitchOwner::getSwitch)
               .findFirst()
               .orElseThrow();
+      try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
+        emulators.setOpenVSwitchVersion(source, ""); // Only a plain switch depends on the lag.
+      }
+      cluster.waitUntilHealthy(List.of("c2", "c1", "c3"));
       ReserveRequest request =
           TestCluster.createRequest("r")
               .setSource(source)
