@@ -108,10 +108,10 @@ class RevalidationEvidenceTest {
   }
 
   /** Runs on mutated classes too. */
-  static void runBusyIngressWithLargeCache() {
+  static void runChangeDuringARound() {
     var test = new RevalidationEvidenceTest();
     test.restartAsOpenVSwitch();
-    test.busyIngressConfirmsNoRuleBeforeItsRound(LARGE_FLOW_COUNT);
+    test.roundThatStartedBeforeTheChangeIsNoEvidence();
   }
 
   @Test
@@ -127,6 +127,14 @@ class RevalidationEvidenceTest {
   void busyIngressConfirmsNoRuleBeforeItsRound(int flowCount) {
     source.tables.model.setExtraFlowCount(flowCount);
     runReservations(3000, 20);
+  }
+
+  @Test
+  void roundThatStartedBeforeTheChangeIsNoEvidence() {
+    source.tables.model.setExtraFlowCount(LARGE_FLOW_COUNT);
+    fixture.reserve(null, 1, 1, 0); // Its egress rule starts a round.
+    fixture.events.runFor(50);
+    installPath();
   }
 
   @Test

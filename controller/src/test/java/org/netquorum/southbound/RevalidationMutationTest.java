@@ -31,7 +31,7 @@ class RevalidationMutationTest {
     var scenario =
         new MutantLoader(RELOADED_CLASSES, "southbound/confirmation/ObservedFlowCache", original, replacement, outputDirectory)
             .loadClass(RevalidationEvidenceTest.class.getName())
-            .getDeclaredMethod("runBusyIngressWithLargeCache");
+            .getDeclaredMethod("runChangeDuringARound");
     scenario.setAccessible(true);
     Throwable failure = assertThrows(InvocationTargetException.class, () -> scenario.invoke(null)).getCause();
     assertTrue(String.valueOf(failure).contains("early confirmation"), failure::toString);

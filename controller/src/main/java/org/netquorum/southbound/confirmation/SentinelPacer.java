@@ -18,8 +18,10 @@ final class SentinelPacer {
   private static final int SENTINELS_PER_RECENT_USE = 4;
 
   private final LongArrayFIFOQueue useNanos = new LongArrayFIFOQueue(0);
+  private boolean isPairComplete = true;
 
   void recordUse(long nowNanos) {
+    isPairComplete = countRecentUses(nowNanos) > 0 && !isPairComplete;
     useNanos.enqueue(nowNanos);
   }
 
@@ -28,12 +30,17 @@ final class SentinelPacer {
     return SENTINELS_PER_RECENT_USE * countRecentUses(nowNanos);
   }
 
-  /** The first half of the sentinels is free for a burst, and the second is spread evenly. */
+  /**
+   * The first half of the sentinels is free for a burst. The second is spread until the next one
+   * matures, in pairs, since a confirmation needs two.
+   */
   long computeDelayNanos(long nowNanos, int matureCount) {
     int useCount = countRecentUses(nowNanos);
-    return useCount == 0 || matureCount > useCount
-        ? 0
-        : useNanos.lastLong() + MATURITY_NANOS / (matureCount + useCount) - nowNanos;
+    if (!isPairComplete || useCount == 0 || matureCount > useCount) {
+      return 0;
+    }
+    long spanNanos = useNanos.firstLong() + MATURITY_NANOS - useNanos.lastLong();
+    return useNanos.lastLong() + spanNanos / (Math.ceilDiv(matureCount, 2) + 1) - nowNanos;
   }
 
   private int countRecentUses(long nowNanos) {
