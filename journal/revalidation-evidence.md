@@ -46,4 +46,5 @@ The sentinels are not entries of the reconciler: they would wait for its window 
 The windows of writes and restorations still allow for the configured lag as load-independent latency. That delays nothing, but lets an overloaded cluster queue 400 ms more than it needs to. Without it, a slow round or a paced burst would count as overload.
 
 **A wrong guess.** I expected a busy ingress to expose the seeded bug of one expiry. It did not: in a chain, each round starts just before the next request, so one expiry is nearly always enough.
-The bug needs a round that another change has started, on a switch whose chain is idle.
+The bug needs a round that another change has started, on a switch whose chain is idle. When it survived that test too, the cause was a latency bug: one barrier reply adds two tasks,
+and the loop end was requested after the first, so the confirmation waited for a third round. Requests now follow the end of the event.

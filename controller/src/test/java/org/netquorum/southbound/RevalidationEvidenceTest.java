@@ -120,6 +120,7 @@ class RevalidationEvidenceTest {
     assertEquals(List.of(), listSentinels(fixture.getSwitch(1)));
     int millis = installPath();
     assertTrue(millis < 60, millis + " ms");
+    assertEquals(2, source.executedStaticCommands.stream().filter(command -> command instanceof AddRule(FlowRule rule) && rule.idleTimeoutSeconds() > 0).count());
   }
 
   @ParameterizedTest

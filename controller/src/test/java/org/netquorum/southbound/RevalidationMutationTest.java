@@ -24,7 +24,7 @@ class RevalidationMutationTest {
       textBlock =
           """
           one expiry instead of two ~ completeTasks(pastFirstRound); ~ completeTasks(pastLoopEnd);
-          no evidence ~ if (!signals.isAvailable()) { ~ completeTasks(lastAdded); if (!signals.isAvailable()) {
+          no evidence ~ lastAdded++; ~ completeTasks(++lastAdded);
           """)
   void earlyConfirmationIsFound(String bug, String original, String replacement, @TempDir Path outputDirectory)
       throws IOException, ReflectiveOperationException {

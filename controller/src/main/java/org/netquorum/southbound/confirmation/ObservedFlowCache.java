@@ -37,6 +37,7 @@ public final class ObservedFlowCache implements FlowCache {
 
   private boolean awaitsLoopEnd;
   private boolean awaitsRoundEnd;
+  private boolean isFlushScheduled;
   private boolean isRequestScheduled;
   private long loopEndRequestNanos;
 
@@ -51,7 +52,24 @@ public final class ObservedFlowCache implements FlowCache {
   public void runWhenRevalidated(Runnable task) {
     tasks.add(task);
     lastAdded++;
-    requestSignals();
+    if (!signals.isAvailable()) {
+      delegateTasks();
+    } else if (!isFlushScheduled) {
+      // One barrier reply adds several tasks, which must share their first signal.
+      isFlushScheduled = true;
+      scheduler.execute(() -> {
+        isFlushScheduled = false;
+        requestSignals();
+      });
+    }
+  }
+
+  private void delegateTasks() {
+    if (lastInFallback < lastAdded) {
+      long awaited = lastAdded;
+      lastInFallback = awaited;
+      fallback.runWhenRevalidated(() -> completeTasks(awaited));
+    }
   }
 
   private void requestSignals() {
@@ -59,11 +77,7 @@ public final class ObservedFlowCache implements FlowCache {
       return;
     }
     if (!signals.isAvailable()) {
-      if (lastInFallback < lastAdded) {
-        long awaited = lastAdded;
-        lastInFallback = awaited;
-        fallback.runWhenRevalidated(() -> completeTasks(awaited));
-      }
+      delegateTasks();
       return;
     }
     boolean hasTaskPastLoopEnd = lastPastLoopEnd > lastCompleted;
