@@ -364,18 +364,23 @@ abstract class DatapathContract {
    */
   @Test
   void noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache() throws Exception {
-    int flowCount = Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 2000 : 10_000);
-    // With the defaults, Open vSwitch evicts idle flows, and slow ones instead of revalidating them.
+    int flowCount =
+        Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 2000 : 10_000);
+    // With the defaults, Open vSwitch evicts idle flows, and slow ones instead of revalidating
+    // them.
     changeNetwork(
         "s1",
         "ovs-vsctl set open_vswitch . other-config:max-idle=600000 other-config:max-revalidator=5000 other-config:n-revalidator-threads=1",
         "ovs-vsctl remove open_vswitch . other-config max-idle max-revalidator n-revalidator-threads; ovs-appctl -t $PWD/control.sock revalidator/purge");
-    addForeignRule("s1", "table=100,udp,in_port=%d,actions=move:udp_src->reg0[0..15]".formatted(H4_PORT));
+    addForeignRule(
+        "s1", "table=100,udp,in_port=%d,actions=move:udp_src->reg0[0..15]".formatted(H4_PORT));
     for (int attempt = 0; network.countCachedFlows("s1") < flowCount; attempt++) {
       assertTrue(attempt < 30, "cached flows: " + network.countCachedFlows("s1"));
       testbed.sendFlows("h4", flowCount);
       // Each round raises the limit of the cache by 1,000 flows.
-      testbed.runScript("s1", "for round in {1..10}; do ovs-ofctl -O OpenFlow13 del-flows s1 table=200; ovs-appctl -t $PWD/control.sock revalidator/wait; done");
+      testbed.runScript(
+          "s1",
+          "for round in {1..10}; do ovs-ofctl -O OpenFlow13 del-flows s1 table=200; ovs-appctl -t $PWD/control.sock revalidator/wait; done");
     }
     List<Long> installationMillis = new ArrayList<>();
     for (int vlan = 1; vlan <= 10; vlan++) {
@@ -389,7 +394,8 @@ abstract class DatapathContract {
       assertDropped(frame);
     }
     assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
-    System.out.printf("INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
+    System.out.printf(
+        "INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
   }
 
   @Test

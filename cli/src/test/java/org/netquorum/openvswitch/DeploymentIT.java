@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.openvswitch.OpenVSwitchNetwork.SWITCHES;
 import static org.netquorum.operations.Polling.waitUntil;
 
-import org.netquorum.model.SentinelBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.model.SentinelBudget;
 
 /**
  * Runs the commands of docs/deployment.md from the distribution archive, outside the checkout. Each
@@ -124,7 +124,11 @@ class DeploymentIT {
     network.sendDatagrams("h1", "198.51.100.2", 5000, 10);
     assertEquals(20, network.countDatagrams("h2"), "a cached flow outlived the release");
     // The sentinels grow only when they are used, so the confirmations came from them.
-    assertTrue(network.runOfctl("dump-flows a").stream().filter(rule -> rule.contains(DiamondNetwork.SENTINEL_MATCH)).count() >= SentinelBudget.MIN_COUNT);
+    assertTrue(
+        network.runOfctl("dump-flows a").stream()
+                .filter(rule -> rule.contains(DiamondNetwork.SENTINEL_MATCH))
+                .count()
+            >= SentinelBudget.MIN_COUNT);
     assertFalse(network.runOfctl("dump-flows a").toString().contains("push_mpls"));
   }
 

@@ -109,7 +109,12 @@ final class DiamondNetwork {
   }
 
   int countCachedFlows(String switchId) {
-    return Integer.parseInt(testbed.runScript(switchId, "ovs-appctl -t $PWD/control.sock dpctl/show | awk '$1 == \"flows:\" { print $2 }'").strip());
+    return Integer.parseInt(
+        testbed
+            .runScript(
+                switchId,
+                "ovs-appctl -t $PWD/control.sock dpctl/show | awk '$1 == \"flows:\" { print $2 }'")
+            .strip());
   }
 
   /** Returns the static rules of table 0. */

@@ -1,7 +1,7 @@
 package org.netquorum.openvswitch;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.netquorum.model.Member;
 

@@ -3,8 +3,6 @@ package org.netquorum.operations;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
-import org.netquorum.emulator.EmulatorClient;
-import org.netquorum.emulator.ClusterFile;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.File;
@@ -16,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.SwitchOwner;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.local.FaultInjector.Fault;
 
 @Tag("cluster")

@@ -4,9 +4,9 @@ import java.util.concurrent.TimeUnit;
 import org.netquorum.inventory.Inventory;
 
 /**
- * The time for which a switch may forward by its old rules after it has confirmed a rule change.
- * An ingress owner delays its confirmation this long, unless the switch is an Open vSwitch that
- * shows the end of its revalidation.
+ * The time for which a switch may forward by its old rules after it has confirmed a rule change. An
+ * ingress owner delays its confirmation this long, unless the switch is an Open vSwitch that shows
+ * the end of its revalidation.
  */
 public record FlowCacheLag(int millis) {
   /** 1.5 times the longest lag that was measured on Open vSwitch, with 64,000 cached flows. */

@@ -29,7 +29,9 @@ public enum TableKind {
     if (this != RULES) {
       return 0;
     }
-    return FIXED_RULE_COUNT + inventory.getOutgoingLinks(switchIndex).length + SentinelBudget.countBookedEntries(inventory, switchIndex);
+    return FIXED_RULE_COUNT
+        + inventory.getOutgoingLinks(switchIndex).length
+        + SentinelBudget.countBookedEntries(inventory, switchIndex);
   }
 
   /** Returns the limit that the inventory declares, or {@link #NO_LIMIT}. */

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.netquorum.model.SentinelBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.model.SentinelBudget;
 import org.netquorum.southbound.openflow.Pipeline;
 
 /**

@@ -1,9 +1,9 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.SentinelBudget;
 import java.util.random.RandomGenerator;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
+import org.netquorum.model.SentinelBudget;
 
 /** Generates the physical networks of simulated deployments. */
 public final class Topologies {

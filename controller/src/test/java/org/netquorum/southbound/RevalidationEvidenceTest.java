@@ -26,7 +26,8 @@ import org.netquorum.southbound.openflow.Pipeline;
 
 /** On Open vSwitch a confirmation follows the revalidation of its rule, in virtual time. */
 class RevalidationEvidenceTest {
-  private static final Pipeline PIPELINE = Pipeline.forSwitch(Dialect.OPEN_VSWITCH, 254, HandoffTable.DEFAULT);
+  private static final Pipeline PIPELINE =
+      Pipeline.forSwitch(Dialect.OPEN_VSWITCH, 254, HandoffTable.DEFAULT);
   private static final int QUIET_COUNT = SentinelBudget.MIN_COUNT - 1;
 
   /** Rounds of 180 ms, and of 900 ms, which exceeds the configured lag. */
@@ -54,7 +55,9 @@ class RevalidationEvidenceTest {
   }
 
   private static List<FlowRule> listSentinels(FakeSwitch target) {
-    return target.tables.listAllRules().stream().filter(RevalidationEvidenceTest::isSentinel).toList();
+    return target.tables.listAllRules().stream()
+        .filter(RevalidationEvidenceTest::isSentinel)
+        .toList();
   }
 
   private boolean isConfirmed(int slot) {
@@ -63,7 +66,9 @@ class RevalidationEvidenceTest {
   }
 
   private boolean isCached(long createdRevision) {
-    return source.tables.model.listCachedRules().stream().map(source.tables::decodeRule).anyMatch(rule -> rule.hasCookieOf(createdRevision));
+    return source.tables.model.listCachedRules().stream()
+        .map(source.tables::decodeRule)
+        .anyMatch(rule -> rule.hasCookieOf(createdRevision));
   }
 
   /** Returns the milliseconds until the confirmation. */
@@ -120,7 +125,12 @@ class RevalidationEvidenceTest {
     assertEquals(List.of(), listSentinels(fixture.getSwitch(1)));
     int millis = installPath();
     assertTrue(millis < 60, millis + " ms");
-    assertEquals(2, source.executedStaticCommands.stream().filter(command -> command instanceof AddRule(FlowRule rule) && rule.idleTimeoutSeconds() > 0).count());
+    assertEquals(
+        2,
+        source.executedStaticCommands.stream()
+            .filter(command ->
+                command instanceof AddRule(FlowRule rule) && rule.idleTimeoutSeconds() > 0)
+            .count());
   }
 
   @ParameterizedTest
@@ -171,7 +181,8 @@ class RevalidationEvidenceTest {
   void sentinelsShrinkToTheirBookingWhenALimitIsDeclared() {
     runReservations(3000, 20);
     assertTrue(listSentinels(source).size() > 20);
-    fixture.commitAttributes(StoredSwitchAttributes.newBuilder().setSwitchIndex(0).setMaxRules(640));
+    fixture.commitAttributes(
+        StoredSwitchAttributes.newBuilder().setSwitchIndex(0).setMaxRules(640));
     fixture.events.runFor(3000);
     runReservations(3000, 20);
     fixture.events.runFor(100);
@@ -236,10 +247,16 @@ class RevalidationEvidenceTest {
   @ParameterizedTest
   @ValueSource(ints = {0, Pipeline.SENTINEL_TIMEOUT_SECONDS})
   void switchThatRefusesSentinelsGetsTheLongestLagUntilItAcceptsThem(int minTimeoutSeconds) {
-    source.staticRefusal = command -> command instanceof AddRule(FlowRule rule) && isSentinel(rule) && rule.idleTimeoutSeconds() >= minTimeoutSeconds;
+    source.staticRefusal =
+        command ->
+            command instanceof AddRule(FlowRule rule)
+                && isSentinel(rule)
+                && rule.idleTimeoutSeconds() >= minTimeoutSeconds;
     restartSource();
     int millis = installPath();
-    assertTrue(millis >= FlowCacheLag.MAX_MILLIS && millis < FlowCacheLag.MAX_MILLIS + 100, millis + " ms");
+    assertTrue(
+        millis >= FlowCacheLag.MAX_MILLIS && millis < FlowCacheLag.MAX_MILLIS + 100,
+        millis + " ms");
     source.staticRefusal = _ -> false;
     fixture.events.runFor(3000);
     assertTrue(installPath() < 60);
@@ -247,7 +264,8 @@ class RevalidationEvidenceTest {
 
   @Test
   void lagOfTheSwitchItselfReplacesTheSentinels() {
-    fixture.commitAttributes(StoredSwitchAttributes.newBuilder().setSwitchIndex(0).setFlowCacheLagMs(1000));
+    fixture.commitAttributes(
+        StoredSwitchAttributes.newBuilder().setSwitchIndex(0).setFlowCacheLagMs(1000));
     fixture.events.runFor(1000);
     assertEquals(List.of(), listSentinels(source));
     int millis = installPath();

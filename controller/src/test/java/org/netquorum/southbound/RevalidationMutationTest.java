@@ -16,7 +16,8 @@ import org.netquorum.consensus.simulation.MutantLoader;
 /** Shows that {@link RevalidationEvidenceTest} finds a confirmation on too little evidence. */
 @Tag("mutation")
 class RevalidationMutationTest {
-  private static final Pattern RELOADED_CLASSES = Pattern.compile("org\\.netquorum\\.(?!api\\.|.*\\.wire\\.).*");
+  private static final Pattern RELOADED_CLASSES =
+      Pattern.compile("org\\.netquorum\\.(?!api\\.|.*\\.wire\\.).*");
 
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -26,14 +27,21 @@ class RevalidationMutationTest {
           one expiry instead of two ~ completeTasks(pastFirstRound); ~ completeTasks(pastLoopEnd);
           no evidence ~ lastAdded++; ~ completeTasks(++lastAdded);
           """)
-  void earlyConfirmationIsFound(String bug, String original, String replacement, @TempDir Path outputDirectory)
+  void earlyConfirmationIsFound(
+      String bug, String original, String replacement, @TempDir Path outputDirectory)
       throws IOException, ReflectiveOperationException {
     var scenario =
-        new MutantLoader(RELOADED_CLASSES, "southbound/confirmation/ObservedFlowCache", original, replacement, outputDirectory)
+        new MutantLoader(
+                RELOADED_CLASSES,
+                "southbound/confirmation/ObservedFlowCache",
+                original,
+                replacement,
+                outputDirectory)
             .loadClass(RevalidationEvidenceTest.class.getName())
             .getDeclaredMethod("runChangeDuringARound");
     scenario.setAccessible(true);
-    Throwable failure = assertThrows(InvocationTargetException.class, () -> scenario.invoke(null)).getCause();
+    Throwable failure =
+        assertThrows(InvocationTargetException.class, () -> scenario.invoke(null)).getCause();
     assertTrue(String.valueOf(failure).contains("early confirmation"), failure::toString);
   }
 }

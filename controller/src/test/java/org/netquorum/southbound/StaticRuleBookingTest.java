@@ -2,12 +2,12 @@ package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.netquorum.model.SentinelBudget;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.HandoffTable;
+import org.netquorum.model.SentinelBudget;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.Pipeline;
@@ -28,7 +28,9 @@ class StaticRuleBookingTest {
     Pipeline pipeline = Pipeline.forSwitch(dialect, 254, HandoffTable.DEFAULT);
     for (int switchIndex = 0; switchIndex < switches.size(); switchIndex++) {
       assertEquals(
-          StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size() + 1 + SentinelBudget.MIN_COUNT,
+          StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size()
+              + 1
+              + SentinelBudget.MIN_COUNT,
           TableKind.RULES.countStaticEntries(inventory, switchIndex));
     }
   }

@@ -94,10 +94,12 @@ public final class ObservedFlowCache implements FlowCache {
         return;
       }
       isRequestScheduled = true;
-      scheduler.schedule(delayNanos, () -> {
-        isRequestScheduled = false;
-        requestSignals();
-      });
+      scheduler.schedule(
+          delayNanos,
+          () -> {
+            isRequestScheduled = false;
+            requestSignals();
+          });
     }
   }
 
@@ -105,13 +107,14 @@ public final class ObservedFlowCache implements FlowCache {
     long added = lastAdded;
     lastLoopEndRequested = added;
     loopEndRequestNanos = scheduler.getNanos();
-    awaitsLoopEnd = signals.tryRequestLoopEnd(isObserved -> {
-      awaitsLoopEnd = false;
-      if (isObserved) {
-        lastPastLoopEnd = Math.max(lastPastLoopEnd, added);
-      }
-      requestSignals();
-    });
+    awaitsLoopEnd =
+        signals.tryRequestLoopEnd(isObserved -> {
+          awaitsLoopEnd = false;
+          if (isObserved) {
+            lastPastLoopEnd = Math.max(lastPastLoopEnd, added);
+          }
+          requestSignals();
+        });
   }
 
   private void requestRoundEnd() {

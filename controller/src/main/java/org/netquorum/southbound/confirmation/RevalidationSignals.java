@@ -14,7 +14,9 @@ public interface RevalidationSignals {
   /** Returns false if the switch holds no sentinel and is getting none. */
   boolean isAvailable();
 
-  /** Requests the end of the main loop iteration that executes this request, if that is possible. */
+  /**
+   * Requests the end of the main loop iteration that executes this request, if that is possible.
+   */
   boolean tryRequestLoopEnd(Listener listener);
 
   /** Returns the time until {@link #requestRoundEnd} may be called; 0 or less if it may now. */

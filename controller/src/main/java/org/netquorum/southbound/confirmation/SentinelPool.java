@@ -138,7 +138,9 @@ public final class SentinelPool implements RevalidationSignals {
     }
   }
 
-  /** Adds and deletes sentinels for the recent rate and the budget. The pool keeps its peak size. */
+  /**
+   * Adds and deletes sentinels for the recent rate and the budget. The pool keeps its peak size.
+   */
   public void updateSentinels() {
     if (!isOpen) {
       return;
@@ -256,11 +258,13 @@ public final class SentinelPool implements RevalidationSignals {
   @Override
   public void requestRoundEnd(Listener listener) {
     // Among adopted sentinels, the earlier owner's cookies give the order of their ages.
-    Sentinel oldest = sentinels.stream()
-        .filter(Sentinel::isReady)
-        .min(Comparator.<Sentinel>comparingLong(each -> each.idleSinceNanos - pauseEndNanos)
-            .thenComparingLong(each -> each.revision))
-        .orElseThrow();
+    Sentinel oldest =
+        sentinels.stream()
+            .filter(Sentinel::isReady)
+            .min(
+                Comparator.<Sentinel>comparingLong(each -> each.idleSinceNanos - pauseEndNanos)
+                    .thenComparingLong(each -> each.revision))
+            .orElseThrow();
     expiringSentinel = oldest;
     oldest.listener = listener;
     pacer.recordUse(scheduler.getNanos());
@@ -312,11 +316,12 @@ public final class SentinelPool implements RevalidationSignals {
   }
 
   public void onError(int xid) {
-    Addition refused = batches.stream()
-        .flatMap(batch -> batch.additions().stream())
-        .filter(addition -> addition.xid() == xid)
-        .findAny()
-        .orElse(null);
+    Addition refused =
+        batches.stream()
+            .flatMap(batch -> batch.additions().stream())
+            .filter(addition -> addition.xid() == xid)
+            .findAny()
+            .orElse(null);
     if (refused != null && refused.revision() == refused.sentinel().revision) {
       pauseEndNanos = scheduler.getNanos() + REFUSAL_PAUSE_NANOS;
       refusesAdditions = true;

@@ -3,14 +3,14 @@ package org.netquorum.southbound.openflow;
 import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_IPV4;
 import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_MPLS;
 
-import org.netquorum.model.SentinelBudget;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.netquorum.model.HandoffTable;
+import org.netquorum.model.SentinelBudget;
 
 /**
  * The table layout of one switch, and the form of each kind of rule in it.
@@ -59,11 +59,15 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   /** Disjoint from {@code HANDOFF_MATCH}, and in the order of the indexes. */
   private static final List<FlowMatch> SENTINEL_MATCHES =
       IntStream.range(0, SentinelBudget.MAX_COUNT)
-          .mapToObj(index -> FlowMatch.ANY.withField(MatchField.ofMetadata(SENTINEL_METADATA | (long) index << 16 | 1, -1)))
+          .mapToObj(index ->
+              FlowMatch.ANY.withField(
+                  MatchField.ofMetadata(SENTINEL_METADATA | (long) index << 16 | 1, -1)))
           .toList();
 
   private static final Map<FlowMatch, Integer> SENTINEL_INDEXES =
-      IntStream.range(0, SENTINEL_MATCHES.size()).boxed().collect(Collectors.toUnmodifiableMap(SENTINEL_MATCHES::get, index -> index));
+      IntStream.range(0, SENTINEL_MATCHES.size())
+          .boxed()
+          .collect(Collectors.toUnmodifiableMap(SENTINEL_MATCHES::get, index -> index));
 
   static final int LEGACY_IPV4_BASE_PRIORITY = 30_000;
 
@@ -208,7 +212,15 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   /** Creates a sentinel whose cookie holds {@code revision}, with an idle timeout if it expires. */
   public FlowRule createSentinelRule(int index, long revision, boolean expires) {
-    return new FlowRule(getSentinelTable(), SENTINEL_PRIORITY, SENTINEL_MATCHES.get(index), FlowRule.createCookie(revision), List.of(), expires ? SENTINEL_TIMEOUT_SECONDS : 0, 0, FlowRule.FLAG_SEND_FLOW_REMOVED);
+    return new FlowRule(
+        getSentinelTable(),
+        SENTINEL_PRIORITY,
+        SENTINEL_MATCHES.get(index),
+        FlowRule.createCookie(revision),
+        List.of(),
+        expires ? SENTINEL_TIMEOUT_SECONDS : 0,
+        0,
+        FlowRule.FLAG_SEND_FLOW_REMOVED);
   }
 
   /** Returns the index of the sentinel with {@code key}, or -1. */

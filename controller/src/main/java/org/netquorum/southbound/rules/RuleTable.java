@@ -1,6 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.confirmation.SentinelPool;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -21,6 +20,7 @@ import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.RevalidationTracker;
+import org.netquorum.southbound.confirmation.SentinelPool;
 import org.netquorum.southbound.foreign.ForeignRules;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -192,7 +192,11 @@ public final class RuleTable {
 
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   public void attach(
-      Reconciler reconciler, TableContents actual, Pipeline pipeline, FlowCache cache, SentinelPool sentinels) {
+      Reconciler reconciler,
+      TableContents actual,
+      Pipeline pipeline,
+      FlowCache cache,
+      SentinelPool sentinels) {
     attachment =
         new Attachment(
             reconciler,
@@ -301,30 +305,34 @@ public final class RuleTable {
   /** Returns whether the switch holds, or may just have added, a rule with {@code key}. */
   boolean isKnownRule(FlowKey key) {
     RuleEntry entry = findEntry(key);
-    return getAttachment().sentinels().isKnownRule(key) || (entry != null
-        && (entry.stage == Stage.IN_FLIGHT
-            || Stream.of(entry.getInstalledRule(), entry.getSupersededRule())
-                .anyMatch(rule -> rule != null && rule.getKey().equals(key))));
+    return getAttachment().sentinels().isKnownRule(key)
+        || (entry != null
+            && (entry.stage == Stage.IN_FLIGHT
+                || Stream.of(entry.getInstalledRule(), entry.getSupersededRule())
+                    .anyMatch(rule -> rule != null && rule.getKey().equals(key))));
   }
 
   /** Returns whether the switch is known to hold exactly {@code rule}. */
   boolean isInstalled(FlowRule rule) {
     RuleEntry entry = findEntry(rule.getKey());
-    return getAttachment().sentinels().isInstalled(rule) || (entry != null && rule.equals(entry.getInstalledRule()));
+    return getAttachment().sentinels().isInstalled(rule)
+        || (entry != null && rule.equals(entry.getInstalledRule()));
   }
 
   /** Returns whether the known rules explain {@code ruleCount} rules with our cookie. */
   boolean matchesRuleCount(long ruleCount) {
-    long missingCount = getAttachment().reconciler().getOccupancy(TableKind.RULES).getInstalledCount() - ruleCount;
+    long missingCount =
+        getAttachment().reconciler().getOccupancy(TableKind.RULES).getInstalledCount() - ruleCount;
     return missingCount == 0 || (missingCount == 1 && getAttachment().sentinels().awaitsExpiry());
   }
 
   /** Returns a new, mutable set of the installed rules that no command in flight changes. */
   Set<FlowRule> collectInstalledRules() {
-    Stream<FlowRule> entryRules = streamEntries()
-        .filter(entry -> entry.stage != Stage.IN_FLIGHT)
-        .map(RuleEntry::getInstalledRule)
-        .filter(Objects::nonNull);
+    Stream<FlowRule> entryRules =
+        streamEntries()
+            .filter(entry -> entry.stage != Stage.IN_FLIGHT)
+            .map(RuleEntry::getInstalledRule)
+            .filter(Objects::nonNull);
     return Stream.concat(entryRules, getAttachment().sentinels().streamInstalledRules())
         .collect(Collectors.toCollection(HashSet::new));
   }

@@ -1,9 +1,5 @@
 package org.netquorum.southbound.session;
 
-import org.netquorum.southbound.openflow.Dialect;
-import org.netquorum.southbound.rules.SentinelEntries;
-import org.netquorum.southbound.confirmation.ObservedFlowCache;
-import org.netquorum.southbound.confirmation.SentinelPool;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +12,13 @@ import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
+import org.netquorum.southbound.confirmation.ObservedFlowCache;
+import org.netquorum.southbound.confirmation.SentinelPool;
 import org.netquorum.southbound.confirmation.TimedFlowCache;
 import org.netquorum.southbound.foreign.RuleMove;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -30,6 +29,7 @@ import org.netquorum.southbound.rules.ForeignRuleAudit;
 import org.netquorum.southbound.rules.MeterAudit;
 import org.netquorum.southbound.rules.Reconciler;
 import org.netquorum.southbound.rules.RuleAudit;
+import org.netquorum.southbound.rules.SentinelEntries;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.TableContents;
 
@@ -107,7 +107,10 @@ final class MasterSession {
 
   /** Open vSwitch depends on this lag only if it has no sentinel, so that gets the longest one. */
   private FlowCacheLag getFlowCacheLag() {
-    FlowCacheLag lag = session.getDialect() == Dialect.OPEN_VSWITCH ? FlowCacheLag.MAX : context.clusterFlowCacheLag().get();
+    FlowCacheLag lag =
+        session.getDialect() == Dialect.OPEN_VSWITCH
+            ? FlowCacheLag.MAX
+            : context.clusterFlowCacheLag().get();
     return lag.forSwitch(context.inventory().get(), owned.getIndex());
   }
 
@@ -355,8 +358,17 @@ final class MasterSession {
       owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
       reconciler = new Reconciler(owned, writer, this::readTables);
-      sentinels = new SentinelPool(context.scheduler(), session, owned.getEpoch(), new SentinelEntries(owned, session.getDialect(), reconciler));
-      FlowCache flowCache = new ObservedFlowCache(context.scheduler(), sentinels, new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
+      sentinels =
+          new SentinelPool(
+              context.scheduler(),
+              session,
+              owned.getEpoch(),
+              new SentinelEntries(owned, session.getDialect(), reconciler));
+      FlowCache flowCache =
+          new ObservedFlowCache(
+              context.scheduler(),
+              sentinels,
+              new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
       owned.getRules().attach(reconciler, actual, session.getPipeline(), flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       prepareProbes();
