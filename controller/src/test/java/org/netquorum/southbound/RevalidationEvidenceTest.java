@@ -115,8 +115,9 @@ class RevalidationEvidenceTest {
   /** Runs on mutated classes too. */
   static void runChangeDuringARound() {
     var test = new RevalidationEvidenceTest();
-    test.restartAsOpenVSwitch();
-    test.roundThatStartedBeforeTheChangeIsNoEvidence();
+    test.source.dialect = Dialect.OPEN_VSWITCH;
+    test.restartSource();
+    test.installPathDuringARound();
   }
 
   @Test
@@ -142,6 +143,10 @@ class RevalidationEvidenceTest {
 
   @Test
   void roundThatStartedBeforeTheChangeIsNoEvidence() {
+    installPathDuringARound();
+  }
+
+  private void installPathDuringARound() {
     source.tables.model.setExtraFlowCount(LARGE_FLOW_COUNT);
     fixture.reserve(null, 1, 1, 0); // Its egress rule starts a round.
     fixture.events.runFor(50);
