@@ -107,6 +107,15 @@ class UnknownLabelTest {
   }
 
   @Test
+  void probeRuleDoesNotOverwriteAForeignRuleWithItsKey() {
+    FlowRule rule =
+        createForeignRule(0, Pipeline.PROBE_PRIORITY, 5, FlowMatch.ANY.withEthType(0x88b5));
+    restartWithRules(rule);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(List.of(rule), List.copyOf(target.foreignRules));
+  }
+
+  @Test
   void firstDropRuleGoesBelowForeignMplsRulesAndRisesWithoutAGap() {
     FlowRule mplsRule = createForeignRule(0, 100, 0, FlowMatch.ofLabel(0, 77));
     FlowRule foreignDropRule =

@@ -9,6 +9,7 @@ import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.RuleRelocation;
+import org.netquorum.southbound.probe.ProbeFrame;
 
 /**
  * The rules of other writers in one listing of a switch.
@@ -73,6 +74,10 @@ public final class ForeignRules {
     List<FlowRule> inputs = new ArrayList<>();
     listUnmovedRules().stream()
         .filter(rule -> rule.priority() == 0 || rule.match().isMpls())
+        .forEach(inputs::add);
+    rules.stream()
+        .filter(rule -> pipeline.isOwnedTable(rule.table()))
+        .filter(rule -> rule.match().ethType() == ProbeFrame.ETHERTYPE)
         .forEach(inputs::add);
     listHandoffTable().stream().limit(1).forEach(inputs::add);
     if (listedDropPriority >= 0) {

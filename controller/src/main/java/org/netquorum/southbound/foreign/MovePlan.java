@@ -57,6 +57,13 @@ record MovePlan(
         }
       }
     }
+    if (!originals.isEmpty()) {
+      listedRules.stream()
+          .filter(rule -> !pipeline.isOwnedTable(rule.table()))
+          .filter(RuleRelocation::returnsToFirstTable)
+          .map(ForeignRules::describeRule)
+          .forEach(rule -> obstacles.add("the rule with " + rule + " returns packets to table 0"));
+    }
     replacements.removeAll(new HashSet<>(listedRules));
     return new MovePlan(
         replacements.stream().filter(rule -> rule.table() != 0).toList(),

@@ -15,6 +15,8 @@ public final class RuleRelocation {
   private static final int INSTRUCTION_WRITE_ACTIONS = 3;
   private static final int NICIRA_ID = 0x2320;
   private static final int NICIRA_RESUBMIT_TABLE = 14;
+  private static final int NICIRA_CONNTRACK = 35;
+  private static final int NICIRA_CLONE = 42;
 
   /** As a table of {@code resubmit}: the table of the rule. */
   private static final int CURRENT_TABLE = 0xff;
@@ -63,22 +65,64 @@ public final class RuleRelocation {
       return "continues in table %d, which is not above the handoff table %d"
           .formatted(nextTable, pipeline.handoffTable());
     }
-    List<Action> actions = new ArrayList<>(rule.getActions());
-    for (Instruction instruction : rule.instructions()) {
-      if (instruction instanceof Instruction.Opaque(ByteString encoding)) {
-        int type = encoding.asReadOnlyByteBuffer().slice().getChar(0);
-        if (type == EXPERIMENTER) {
-          return "has an extension instruction that may refer to a table";
-        } else if (type == INSTRUCTION_WRITE_ACTIONS) {
-          actions.addAll(
-              InstructionCodec.readActions(
-                  Unpooled.wrappedBuffer(encoding.substring(8).toByteArray())));
-        }
-      }
+    if (rule.match().otherFields().stream()
+        .anyMatch(field -> field.getExactHeader() == WireFormat.OXM_METADATA)) {
+      return "matches metadata, with which a packet may not reach the handoff table";
     }
-    return actions.stream().allMatch(action -> isTableIndependent(pipeline, action))
+    if (rule.instructions().stream().anyMatch(instruction -> hasType(instruction, EXPERIMENTER))) {
+      return "has an extension instruction that may refer to a table";
+    }
+    return listAllActions(rule).stream().allMatch(action -> isTableIndependent(pipeline, action))
         ? null
         : "has an extension action that may refer to a table, such as learn, ct or resubmit";
+  }
+
+  /**
+   * Returns whether {@code rule} sends packets to table 0 again. They keep their metadata, so the
+   * handoff rule may not match them.
+   */
+  public static boolean returnsToFirstTable(FlowRule rule) {
+    return listAllActions(rule).stream().anyMatch(RuleRelocation::returnsToFirstTable);
+  }
+
+  private static boolean returnsToFirstTable(Action action) {
+    ByteBuffer bytes = findNiciraEncoding(action);
+    return bytes != null
+        && switch (bytes.getChar(8)) {
+          case NICIRA_RESUBMIT_TABLE -> bytes.get(12) == 0;
+          case NICIRA_CONNTRACK -> bytes.remaining() >= 24 && bytes.get(18) == 0;
+          case NICIRA_CLONE ->
+              InstructionCodec.readActions(Unpooled.wrappedBuffer(bytes.position(16))).stream()
+                  .anyMatch(RuleRelocation::returnsToFirstTable);
+          default -> false;
+        };
+  }
+
+  /** Returns the actions that {@code rule} applies, and those that it writes to the action set. */
+  private static List<Action> listAllActions(FlowRule rule) {
+    List<Action> actions = new ArrayList<>(rule.getActions());
+    for (Instruction instruction : rule.instructions()) {
+      if (instruction instanceof Instruction.Opaque(ByteString encoding)
+          && hasType(instruction, INSTRUCTION_WRITE_ACTIONS)) {
+        actions.addAll(
+            InstructionCodec.readActions(
+                Unpooled.wrappedBuffer(encoding.substring(8).toByteArray())));
+      }
+    }
+    return actions;
+  }
+
+  private static boolean hasType(Instruction instruction, int type) {
+    return instruction instanceof Instruction.Opaque(ByteString encoding)
+        && encoding.asReadOnlyByteBuffer().slice().getChar(0) == type;
+  }
+
+  private static @Nullable ByteBuffer findNiciraEncoding(Action action) {
+    if (!(action instanceof Action.Opaque(ByteString encoding)) || encoding.size() < 16) {
+      return null;
+    }
+    ByteBuffer bytes = encoding.asReadOnlyByteBuffer().slice();
+    return bytes.getChar(0) == EXPERIMENTER && bytes.getInt(4) == NICIRA_ID ? bytes : null;
   }
 
   /** A goto runs after all other instructions, but an action only after the meter. */
@@ -92,15 +136,10 @@ public final class RuleRelocation {
   }
 
   private static boolean isTableIndependent(Pipeline pipeline, Action action) {
-    if (!(action instanceof Action.Opaque(ByteString encoding))) {
-      return true;
-    }
-    ByteBuffer bytes = encoding.asReadOnlyByteBuffer().slice();
-    if (bytes.getChar(0) != EXPERIMENTER) {
-      return true;
-    }
-    if (bytes.remaining() < 16 || bytes.getInt(4) != NICIRA_ID) {
-      return false;
+    ByteBuffer bytes = findNiciraEncoding(action);
+    if (bytes == null) {
+      return !(action instanceof Action.Opaque(ByteString encoding))
+          || encoding.asReadOnlyByteBuffer().slice().getChar(0) != EXPERIMENTER;
     }
     int subtype = bytes.getChar(8);
     return subtype == NICIRA_RESUBMIT_TABLE

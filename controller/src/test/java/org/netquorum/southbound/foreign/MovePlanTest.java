@@ -22,6 +22,7 @@ import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
+import org.netquorum.southbound.openflow.MatchField;
 import org.netquorum.southbound.openflow.Pipeline;
 
 class MovePlanTest {
@@ -158,6 +159,31 @@ class MovePlanTest {
     assertRefused(
         "extension action",
         DEFAULT_RULE.withInstructions(List.of(new Instruction.ApplyActions(resubmit))));
+  }
+
+  /** Such a packet keeps its metadata, so the handoff rule need not match it. */
+  @Test
+  void pipelineThatReturnsPacketsToTableZeroIsRefused() {
+    String resubmitFormat = "ffff001000002320000efff8%02x000000";
+    String conntrackFormat = "ffff0018000023200023000000000000" + "0000%02x0000000000";
+    String cloneFormat = "ffff002000002320002a000000000000" + resubmitFormat;
+    for (String format : List.of(resubmitFormat, conntrackFormat, cloneFormat)) {
+      FlowRule returning = createRuleWithAction(format.formatted(0));
+      assertRefused(
+          "table 5, priority 1, cookie 0x0 returns packets to table 0", DEFAULT_RULE, returning);
+      assertEquals(List.of(), createPlan(PIPELINE, returning).obstacles());
+      FlowRule continuing = createRuleWithAction(format.formatted(6));
+      assertEquals(List.of(), createPlan(PIPELINE, DEFAULT_RULE, continuing).obstacles());
+    }
+    assertRefused(
+        "matches metadata",
+        createForeignRule(0, 5, 0, FlowMatch.ANY.withField(MatchField.ofMetadata(1, -1))));
+  }
+
+  private static FlowRule createRuleWithAction(String hexEncoding) {
+    Action action = new Action.Opaque(ByteString.fromHex(hexEncoding));
+    return createForeignRule(5, 1, 0, FlowMatch.ANY)
+        .withInstructions(List.of(new Instruction.ApplyActions(action)));
   }
 
   @Test
