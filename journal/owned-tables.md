@@ -31,7 +31,7 @@ A rule was also one label and one port, so nothing else could be written, and a 
 **The drop rule never moves down.** An upgraded switch may have working MPLS rules below 39900, which must keep working. So the first drop rule goes below them, as in 0.3.0. My first version recomputed that at each listing.
 That kept SECURITY-23: any later `priority=1,mpls` rule lowered the drop rule. Now the listed drop rule is a lower bound, and a later rule below it never gets a packet, and is reported.
 
-**The handoff rule matches `metadata=0/0x4e51`**, which is true of every packet in table 0. With an empty match at priority 0 it has the key of `priority=0,actions=NORMAL`, and would overwrite such a rule that a boot script adds between our listing and our write.
+**The handoff rule matches `metadata=0/0x4e51`**, which is true of every packet that a port delivers. I first wrote "of every packet in table 0", which [a test disproved](switch-test-finds.md). With an empty match at priority 0 it has the key of `priority=0,actions=NORMAL`, and would overwrite such a rule that a boot script adds between our listing and our write.
 `OFPFF_CHECK_OVERLAP` is no guard, as far as I know Open vSwitch: it replaces an identical key without the check. I did not test that. The cost of the distinct key is that both rules exist for up to 5 s, during which the switch picks either.
 
 **The handoff table is 100, not 1.** Foreign pipelines use the low tables. Packets that table 0 used to drop would have entered their table 1, past their filters. The private tables are the 8 below it, so one setting places both.

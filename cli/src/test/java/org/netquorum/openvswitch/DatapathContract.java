@@ -343,6 +343,29 @@ abstract class DatapathContract {
     assertEquals(revision, getReservation(client, "conforming").getRevision());
   }
 
+  /** A link that loses five probes becomes suspect. */
+  @Test
+  void probesAreNotDisplacedByUnreservedTraffic() throws Exception {
+    int probeCount = 50;
+    addForeignRule("s1", "in_port=%d,actions=output:1".formatted(H4_PORT));
+    addForeignRule("s2", "priority=60100,dl_type=0x88b5,dl_dst=06:00:00:00:00:07,actions=drop");
+    try (FrameStream _ = testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
+      waitUntil(
+          () -> testbed.runScript("s1", "tc -s class show dev s1-1 classid 1:1"),
+          statistics -> statistics.matches("(?s).*dropped \\d{3,}.*"));
+      testbed.runScript(
+          "s1",
+          "for _ in {1..%d}; do ovs-ofctl -O OpenFlow13 packet-out s1 %s; done"
+              .formatted(
+                  probeCount,
+                  "controller set_queue:1,output:1 06000000000702000000000188b5"
+                      + "00".repeat(46)));
+      waitUntil(
+          () -> network.runOfctl("s2", "dump-aggregate s2 dl_dst=06:00:00:00:00:07").toString(),
+          reply -> reply.contains("packet_count=" + probeCount + " "));
+    }
+  }
+
   @Test
   void moveLosesNoFrameAndKeepsTheOldPathUntilFlowCachesAreUpdated() throws Exception {
     assertEquals(SHORT_PATH, listSwitches(reservePath("moved", 3, TO_H2)));

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
@@ -131,6 +132,24 @@ class UnknownLabelTest {
       fixture.events.runFor(1);
     }
     assertEquals(List.of(DROP_PRIORITY), target.mplsDropPriorities);
+  }
+
+  /** Release 0.3.0 put the drop rule at 39999. */
+  @Test
+  void earlierDropRuleStaysInAFullTableUntilItsReplacementIsAccepted() {
+    target.restart();
+    target.foreignRules.add(DEFAULT_RULE);
+    target.mplsDropPriorities.add(39_999);
+    target.tables.model.setMaxRuleCount(2);
+    fixture.connectAll();
+    for (int step = 0; step < 7000; step++) {
+      assertFalse(reachesForeignRule(ACCESS_PORT, 78));
+      fixture.events.runFor(1);
+    }
+    assertEquals(List.of(39_999), target.mplsDropPriorities);
+    target.tables.model.setMaxRuleCount(
+        1 + TableKind.RULES.countStaticEntries(fixture.inventory, 0));
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
   }
 
   @Test

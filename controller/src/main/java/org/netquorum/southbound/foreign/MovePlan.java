@@ -42,8 +42,16 @@ record MovePlan(
             .toList();
     Set<FlowRule> replacements = new LinkedHashSet<>();
     originals.forEach(rule -> replacements.addAll(foreign.createReplacements(rule)));
+    Set<FlowRule> listed = new HashSet<>(listedRules);
+    // An interrupted move has deleted originals up to the lowest remaining priority, after copying
+    // all. Their copies must not count against its repetition.
+    int minPriority =
+        (originals.isEmpty() ? 0 : originals.getFirst().priority())
+            + (listed.containsAll(replacements) ? 1 : 0);
     List<FlowRule> residents =
-        foreign.listHandoffTable().stream().filter(rule -> !replacements.contains(rule)).toList();
+        foreign.listHandoffTable().stream()
+            .filter(rule -> rule.priority() >= minPriority && !replacements.contains(rule))
+            .toList();
     List<String> obstacles = new ArrayList<>();
     if ((long) originals.size() * residents.size() > MAX_COMPARISON_COUNT) {
       obstacles.add(
@@ -64,7 +72,7 @@ record MovePlan(
           .map(ForeignRules::describeRule)
           .forEach(rule -> obstacles.add("the rule with " + rule + " returns packets to table 0"));
     }
-    replacements.removeAll(new HashSet<>(listedRules));
+    replacements.removeAll(listed);
     return new MovePlan(
         replacements.stream().filter(rule -> rule.table() != 0).toList(),
         replacements.stream().filter(rule -> rule.table() == 0).toList(),

@@ -8,6 +8,7 @@ import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_DST_MASKED;
 import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_SRC;
 import static org.netquorum.southbound.openflow.WireFormat.OXM_IPV4_SRC_MASKED;
 import static org.netquorum.southbound.openflow.WireFormat.OXM_MPLS_LABEL;
+import static org.netquorum.southbound.openflow.WireFormat.OXM_PACKET_TYPE;
 import static org.netquorum.southbound.openflow.WireFormat.OXM_VLAN_VID;
 import static org.netquorum.southbound.openflow.WireFormat.VLAN_PRESENT;
 import static org.netquorum.southbound.openflow.WireFormat.getPadding;
@@ -25,6 +26,11 @@ final class MatchCodec {
   static void writeMatch(FlowMatch match, ByteBuf output) {
     int start = output.writerIndex();
     output.writeShort(MATCH_TYPE_OXM).writeShort(0);
+    for (MatchField field : match.otherFields()) {
+      if (field.header() == OXM_PACKET_TYPE) { // A prerequisite of the flat fields.
+        writeField(field, output);
+      }
+    }
     if (match.inPort() != 0) {
       output.writeInt(OXM_IN_PORT).writeInt(match.inPort());
     }
@@ -50,7 +56,9 @@ final class MatchCodec {
       output.writeInt(OXM_MPLS_LABEL).writeInt(match.label());
     }
     for (MatchField field : match.otherFields()) {
-      writeField(field, output);
+      if (field.header() != OXM_PACKET_TYPE) {
+        writeField(field, output);
+      }
     }
     int length = output.writerIndex() - start;
     output.setShort(start + 2, length).writeZero(getPadding(length));

@@ -55,6 +55,7 @@ final class WireFormat {
   static final int OXM_IPV4_DST_MASKED = 0x80001908;
   static final int OXM_MPLS_LABEL = 0x80004404;
   static final int OXM_MPLS_BOS = 0x80004801;
+  static final int OXM_PACKET_TYPE = 0x80005804;
 
   static final int ETH_TYPE_IPV4 = 0x0800;
   static final int ETH_TYPE_MPLS = 0x8847;

@@ -28,7 +28,7 @@ class FixedEntry extends RuleEntry {
   /** A static rule outlasts the addition of its replacement, and any other rule goes at once. */
   @Override
   Deletion getDeletion() {
-    return !isClaimed() && installedRule != null && installedRule.hasCookieOf(0)
+    return !isClaimed() && installedRule != null && installedRule.hasCookieOf(0) && !isRetained()
         ? Deletion.AFTER_GRACE_PERIOD
         : Deletion.NONE;
   }
@@ -48,7 +48,11 @@ class FixedEntry extends RuleEntry {
     if (installedRule != null && installedRule.equals(desired.rule())) {
       table.getStaticRules().onEntryConverged(this);
     }
-    return desired;
+    return isRetained() ? DesiredState.of(installedRule) : desired;
+  }
+
+  private boolean isRetained() {
+    return !isClaimed() && table.getStaticRules().tryRetainRule(this);
   }
 
   @Override

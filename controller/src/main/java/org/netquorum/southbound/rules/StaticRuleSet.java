@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /** The desired {@link StaticRules} of one listed switch, and what waits until it holds them all. */
 final class StaticRuleSet {
@@ -13,6 +15,10 @@ final class StaticRuleSet {
   private final Set<FixedEntry> missingEntries = new HashSet<>(0);
   private final Set<Runnable> waitingTasks = new LinkedHashSet<>(0);
   private List<FixedEntry> entries = List.of();
+  private @Nullable FixedEntry dropEntry;
+
+  /** The entries that keep an earlier MPLS drop rule until the switch holds the desired one. */
+  private final Set<FixedEntry> retainedEntries = new LinkedHashSet<>(0);
 
   StaticRuleSet(RuleTable table) {
     this.table = table;
@@ -23,8 +29,10 @@ final class StaticRuleSet {
     Set<FixedEntry> obsolete = new LinkedHashSet<>(entries);
     List<FixedEntry> changed = new ArrayList<>();
     entries = rules.stream().map(rule -> table.getFixedEntry(rule.getKey())).toList();
+    dropEntry = null;
     for (int index = 0; index < rules.size(); index++) {
       FixedEntry entry = entries.get(index);
+      dropEntry = Pipeline.isMplsDropRule(rules.get(index)) ? entry : dropEntry;
       obsolete.remove(entry);
       if (entry.setDesiredState(DesiredState.of(rules.get(index)))) {
         missingEntries.add(entry);
@@ -36,11 +44,35 @@ final class StaticRuleSet {
       changed.add(entry);
       onEntryConverged(entry);
     }
+    changed.addAll(retainedEntries);
+    retainedEntries.clear();
     return changed;
   }
 
+  /**
+   * Returns whether the unclaimed {@code entry} must keep its rule. A switch never loses its last
+   * MPLS drop rule to a replacement, not even in a full table.
+   */
+  boolean tryRetainRule(FixedEntry entry) {
+    FlowRule installed = entry.getInstalledRule();
+    boolean isRetained =
+        installed != null
+            && Pipeline.isMplsDropRule(installed)
+            && missingEntries.contains(dropEntry);
+    if (isRetained) {
+      retainedEntries.add(entry);
+    }
+    return isRetained;
+  }
+
   void onEntryConverged(FixedEntry entry) {
-    if (missingEntries.remove(entry) && missingEntries.isEmpty()) {
+    boolean wasMissing = missingEntries.remove(entry);
+    if (entry.equals(dropEntry)) {
+      List<FixedEntry> released = List.copyOf(retainedEntries);
+      retainedEntries.clear();
+      released.forEach(table::enqueue);
+    }
+    if (wasMissing && missingEntries.isEmpty()) {
       List<Runnable> tasks = List.copyOf(waitingTasks);
       waitingTasks.clear();
       tasks.forEach(Runnable::run);

@@ -146,6 +146,24 @@ class MovePlanTest {
   }
 
   @Test
+  void largeMoveCanBeRepeatedAfterHalfOfItsDeletions() {
+    for (int priorityCount : List.of(1, 4000)) {
+      List<FlowRule> rules =
+          IntStream.range(0, 4000)
+              .mapToObj(index ->
+                  createForeignRule(
+                      0, 1 + index % priorityCount, 0, FlowMatch.ANY.withInPort(10 + index)))
+              .toList();
+      MovePlan plan = createPlan(PIPELINE, rules.toArray(FlowRule[]::new));
+      List<FlowRule> remaining = new ArrayList<>(plan.originals().subList(2000, 4000));
+      remaining.addAll(plan.copies());
+      MovePlan repetition = createPlan(PIPELINE, remaining.toArray(FlowRule[]::new));
+      assertEquals(List.of(), repetition.obstacles());
+      assertEquals(2000, repetition.originals().size());
+    }
+  }
+
+  @Test
   void ruleWhoseBehaviorCannotBePreservedIsNamed() {
     assertRefused("private table", createForeignRule(99, 5, 0, FlowMatch.ANY));
     assertRefused("in_port", createForeignRule(0, 5, 0, FlowMatch.ANY_MPLS));

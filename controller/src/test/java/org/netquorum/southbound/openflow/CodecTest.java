@@ -339,6 +339,17 @@ class CodecTest {
         encode(new ControllerMessage.AddRule(decodeRules(entry).rules().getFirst())));
   }
 
+  /** Open vSwitch refuses a match in which a field precedes its prerequisite. */
+  @Test
+  void packetTypePrecedesTheOtherFieldsOfAMatch() {
+    String encoding = "00010014" + "8000580400010800" + "8000180401010101" + "00000000";
+    FlowMatch match =
+        MatchCodec.readMatch(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(encoding)));
+    ByteBuf output = Unpooled.buffer();
+    MatchCodec.writeMatch(match, output);
+    assertEquals(encoding, ByteBufUtil.hexDump(output));
+  }
+
   @Test
   void packetsAreSentThroughOnePortAndReceivedOnlyFromOurRules() throws Exception {
     byte[] frame = {1, 2, 3};
