@@ -50,6 +50,10 @@ Deleting drop rules for the static rules would restore a part of the reservation
 
 A foreign rule for multicast above priority 60000 takes the probes of the neighbor, but not the returns of the switch's own. Only one end then reports a loss, which justifies no refusal, so a reserve gets `STALE_VIEW` for as long as the rule exists.
 
+## Open: a new default rule in table 0 (MINOR-51)
+
+The handoff rule and a foreign rule of priority 0 both exist until the next listing. Open vSwitch chose the handoff rule, so the foreign rule lost its packets for 4.2 and 5.9 s. A rule that exists before the owner's listing loses none.
+
 ## What held
 
 | Scenario | Result |
