@@ -72,8 +72,8 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   static final int LEGACY_IPV4_BASE_PRIORITY = 30_000;
 
   /**
-   * Selects every packet of table 0, where the metadata is 0. An empty match would give the handoff
-   * rule the key of another writer's default rule, which its addition would overwrite.
+   * Selects every packet that a port delivers, since its metadata is 0. An empty match would give
+   * the handoff rule the key of another writer's default rule, which its addition would overwrite.
    */
   private static final FlowMatch HANDOFF_MATCH =
       FlowMatch.ANY.withField(MatchField.ofMetadata(0, 0x4e51));
