@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,19 @@ class FlowCacheLagTest {
     assertConfirmedAfterLag();
     fixture.resize(slot, 20);
     fixture.events.runFor(WRITE_MILLIS);
+    assertTrue(isConfirmed());
+  }
+
+  @Test
+  void meterOfAMovedRuleRisesOnlyAfterCachedFlowsHaveLeftTheEarlierPath() {
+    fixture.events.runFor(1000);
+    fixture.reroute(slot, 100, 0, 2, 1);
+    fixture.events.runFor(WRITE_MILLIS);
+    fixture.resize(slot, 200);
+    fixture.events.runFor(LAG_MILLIS - 2 * WRITE_MILLIS);
+    assertEquals(List.of(100_000L), List.copyOf(source.meterRates.values()));
+    fixture.events.runFor(3 * WRITE_MILLIS);
+    assertEquals(List.of(200_000L), List.copyOf(source.meterRates.values()));
     assertTrue(isConfirmed());
   }
 

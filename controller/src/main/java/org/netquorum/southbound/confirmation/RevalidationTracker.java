@@ -28,12 +28,16 @@ public final class RevalidationTracker {
     return lastChangeNumber;
   }
 
+  public boolean isRevalidated(long changeNumber) {
+    return changeNumber <= revalidatedNumber;
+  }
+
   /**
    * Runs {@code task} once the change {@code changeNumber} has left the cache. Later changes do not
    * cancel it: a delayed confirmation is as valid as a delayed proposal.
    */
   public void runAfterChange(long changeNumber, Runnable task) {
-    if (changeNumber <= revalidatedNumber) {
+    if (isRevalidated(changeNumber)) {
       task.run();
       return;
     }

@@ -197,7 +197,7 @@ final class IngressEntry extends RuleEntry {
       reportIfRuleMissing(state);
     }
     DesiredState desired = state.computeDesiredState();
-    return isPaced(desired.meter())
+    return awaitsRevalidation(state, desired.meter()) || isPaced(desired.meter())
         ? new DesiredState(desired.rule(), null, desired.fallbackRule())
         : desired;
   }
@@ -243,6 +243,16 @@ final class IngressEntry extends RuleEntry {
         guard.hasMissingNarrowerMatch(match, waitSequence),
         hasRefusedNarrower,
         hasRefusedNarrower && !isStopRefused);
+  }
+
+  /** Returns whether {@code meter} must wait for the flow cache; if so, schedules it. */
+  private boolean awaitsRevalidation(IngressState state, @Nullable MeterRate meter) {
+    if (table.getRevalidations().isRevalidated(changeNumber)
+        || !state.exceedsEarlierBooking(meter)) {
+      return false;
+    }
+    table.getRevalidations().runAfterChange(changeNumber, this);
+    return true;
   }
 
   /** Returns whether the change of the installed meter must wait; if so, schedules it. */

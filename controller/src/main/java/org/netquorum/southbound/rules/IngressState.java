@@ -20,7 +20,8 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * <ul>
  *   <li>A rule starts to forward only to a visible path whose hops are confirmed.
  *   <li>A meter never exceeds the booking of the path that its rule leads to. A move that changes
- *       the rate therefore uses a second meter, so that one flow-mod changes both.
+ *       the rate therefore uses a second meter, so that one flow-mod changes both. Cached flows
+ *       count too; see {@link #exceedsEarlierBooking}.
  *   <li>An unreleased record that cannot forward has a drop rule; see also {@link OverlapGuard}.
  * </ul>
  *
@@ -122,6 +123,19 @@ record IngressState(
     }
     boolean keepsNoRule = installedRule == null && !needsDropRule(record, dropRule);
     return new DesiredState(keepsNoRule ? null : fallbackRule, meter, fallbackRule);
+  }
+
+  /**
+   * Returns whether {@code meter} raises the installed meter above the booking of an earlier path,
+   * which cached flows take with that meter until the last rule change is revalidated.
+   */
+  boolean exceedsEarlierBooking(@Nullable MeterRate meter) {
+    ReservationRecord record = findUnreleased(records);
+    return meter != null
+        && record != null
+        && !meter.isSpare()
+        && meter.rateKbps() > installedRateKbps
+        && record.paths().stream().anyMatch(path -> path.bookedMbps() * 1000 < meter.rateKbps());
   }
 
   /** Returns the rule for an active record whose next forwarding rule cannot be written. */
