@@ -147,3 +147,69 @@ Each deleted script left a regression test. None of those runs real processes, a
 | OUTAGE-57 | `FullTableTest`, `PathRenewalTest` |
 | MINOR-31 | `IsolationDetectorTest` |
 | MINOR-32 | `MemberHeapsTest` |
+
+## Review of the changes after d1b5bbc
+
+A further independent model reviewer read every line that was removed or altered since release 0.3.0, and wrote the repairs of the first table.
+Renames, and arguments that a new API requires, are left out. A verdict comes from reading, unless its row names a run.
+
+### Weakened, and restored
+
+| Test | Change | Repair |
+|---|---|---|
+| `Convergence` | It accepted the status line for absent access ports, whatever it said | Each member must count exactly the ports of the listed matches, and none after the last release |
+| `SimulatedSwitch` | The packet checkers did not run after a command for a static rule, although such a rule can take reserved packets | They run after every command |
+| `DataPlane` | A trace followed the first of several outputs | A copied packet is a violation |
+| `TruthfulRefusals` | Any `in_port` excused `NO_CAPACITY` | Only one with a declared capacity does |
+| `SeededBugTest` | `CorrectEgress` got another mutant, since links no longer share labels | The old mutant is a row of `InstalledDelivery`. Run: it is caught |
+| `CommandBacklogTest`, `SwitchConditionTest.slowSwitch*` | They restart the switch slow, which is right: the old switch was slow from its first command too, and `switchThatBecomesSlow*` has the other case. But they then skipped 5 s, and so the static rules | They wait 100 ms, as before |
+| `FullTableTest`, `SwitchConditionTest` | The cases of a move whose meter is refused were deleted with `BlockedIngress` | `FullTableRecoveryTest`, with a failed link and with a lost rule |
+| `RestorationProgressTest` | The case of three paths was deleted | `EvictionTest`, with the new outcome; see below |
+| `IngressOrderTest` | Its replacement bounded only the search for narrower matches | `MatchIndexTest` bounds that for wider ones too |
+| `bin/test` | A killed job left no mark of failure, and a tag that no job names would never run | Each job must report a pass, and `quick` runs whatever no other job selects. Every existing tag was in a job |
+
+Runs of the restored simulator found two bugs.
+
+- **Seed 10.** A retry got its stored `NO_CAPACITY` after the learned limit had ended, and the message blamed the bandwidth. It now says that the cause has ended.
+  `TruthfulRefusals` accepts that text only for links at a switch that has refused a rule as full.
+- **Seed 45.** `LinkCapacity` saw meters of 179 Mbit/s on a link of 133. A move at an unchanged rate keeps its meter, and a resize raised that meter 5 ms after the flow-mod,
+  while the flow cache still forwarded on the old path. Release 0.3.0 has the same logic, but its simulator had no cache. An increase above an earlier path's booking now waits for the revalidation,
+  which its confirmation awaited anyway. A second meter for every move would also do, at two more commands per restoration. Run: the new case of `FlowCacheLagTest` fails without the wait.
+
+### Behavior that was given up
+
+The new tests are exact for the new behavior, which protects less than the old one.
+
+| Test | Before | Now |
+|---|---|---|
+| `MeterOwnershipTest` | A meter stayed if any foreign rule used it, and an unused one with foreign settings too | Only a listed rule protects it. A release within 5 s of that rule's addition deletes the meter, and with it the rule. See [owned tables](owned-tables.md) |
+| `RestorationProgressTest`, `EvictionTest` | An ingress that forwarded to an intact, unconfirmed path kept doing so while a full table refused the next one | The log does not know that path to be in use. Run: the reservation becomes `DOWN`, and is restored once its entries are free. This needs an undeclared limit |
+| `PathRenewalTest` | A move that its destination refused returned to the old path | Both paths stay booked. `FullTableRecoveryTest` traces packets through the refusal, a lost transit rule and a lost ingress rule |
+| `UnknownLabelTest` | The drop rule moved below a new foreign MPLS rule | It never moves down, and that writer needs an entry rule |
+
+### As strict or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| `UnknownLabelTest`, `DatapathContract` | Rewritten for static rules and the handoff table | Stricter: they trace packets, in one case each millisecond, where they compared priorities |
+| `FullTableTest`, `RetryScenariosTest`, `MeterOwnershipTest` | The symptoms of OUTAGE-64, MINOR-22, MINOR-30 and MINOR-35 became regression tests | Stricter |
+| `DataPlaneInvariants` (`IngressLast`) | It forwards through the model's tables | Stricter, since a static rule that takes the packet fails it. It skips only a foreign rule, which the old tables did not apply either |
+| `ExactAdmission`, `Convergence` | They excuse a full table | Only at a declared limit, which the old seeds lack. The booked count comes from the API; `SwitchCapacity` checks the switch |
+| Workloads, `RemovalScenariosTest`, the audit's probes | They send `force` | That is the old behavior. The audit and `RemovalTest` first assert the refusal |
+| `OwnershipManagerTest` | The drain precedes the loss of messages | A drain needs a commit now. A new assertion shows that the handover is unfinished at the loss |
+| `LifecycleTest`, `DiskFaultTest`, the audit's `transfer_leadership` | A drain is refused under a pin of all members, and lasts until it is cancelled | The audit pins a smaller W first, and `LifecycleTest` asserts the refusal |
+| `AuditTest` | One process per group | Each group already had its own cluster and generator. Each process must pass, and the old assertions apply to the union |
+| `CompatibilityTest` | It ignores `down`, and expects a new revision for a `DOWN` reservation | Only the fixture of 0.3.0 has `down`, which is observed. The revision must rise once, and then survive a restart |
+| `PathFinderPropertyTest` | The oracle counts `UNVERIFIED` as uncertain | A new state; the comparison is still exact |
+| `IdentifierReuseTest`, `RemovedMemberScenarioTest` | The expected failures of SECURITY-6 and SECURITY-9 assert their symptoms | The same scenarios. Both are assumptions now |
+| `RecordPagesTest`, `OwnershipStateMachineTest`, `CodecTest` | The cases of `usesAny`, the burst history and meter statistics were deleted | So was that code. `ReplicaStateTest` compares the index with a scan |
+
+This review did not rerun the deleted scripts.
+
+| Script | Regression test |
+|---|---|
+| LOSS-11 | `RequestMemoryScenariosTest`, `RequestMemoryTest` |
+| WRONG-39 | `TopologyLongPollTest`. A watch of another client than Java's still ages in its buffer |
+| WRONG-55 | `DatapathContract` asserts the refusal. No test shows the switch's defect any longer |
+| MINOR-18 | `MeterOwnershipTest` |
+| MINOR-24 | `FullTableRecoveryTest`, `EvictionTest` |
