@@ -202,6 +202,8 @@ The new tests are exact for the new behavior, which protects less than the old o
 | `CompatibilityTest` | It ignores `down`, and expects a new revision for a `DOWN` reservation | Only the fixture of 0.3.0 has `down`, which is observed. The revision must rise once, and then survive a restart |
 | `PathFinderPropertyTest` | The oracle counts `UNVERIFIED` as uncertain | A new state; the comparison is still exact |
 | `IdentifierReuseTest`, `RemovedMemberScenarioTest` | The expected failures of SECURITY-6 and SECURITY-9 assert their symptoms | The same scenarios. Both are assumptions now |
+| `FlowCacheLagClusterTest` | Its source becomes a plain switch | Only those use the timer now. `DatapathContract` checks the evidence of Open vSwitch with packets |
+| `FullTableRecoveryTest`, `Topologies`, `DiamondNetwork` | Limits rise by the booked sentinels, and listings omit them | The entries for paths are the same |
 | `RecordPagesTest`, `OwnershipStateMachineTest`, `CodecTest` | The cases of `usesAny`, the burst history and meter statistics were deleted | So was that code. `ReplicaStateTest` compares the index with a scan |
 
 This review did not rerun the deleted scripts.
