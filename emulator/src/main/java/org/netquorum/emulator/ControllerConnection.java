@@ -44,7 +44,7 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private long lastReadNanos = System.nanoTime();
   private @Nullable ByteBuf output;
 
-  /** The requests that wait for the rule change limit, in arrival order. */
+  /** The requests that wait for the rule change limit, each after its time of arrival. */
   private @Nullable ByteBuf deferredRequests;
 
   ControllerConnection(EmulatedSwitch device, int controllerIndex, Channel channel) {
@@ -192,17 +192,17 @@ final class ControllerConnection extends ByteToMessageDecoder {
     if (!established) {
       receiveHello(input, offset, length);
     } else if (deferredRequests != null && type != OpenFlow.ECHO_REQUEST) {
-      deferredRequests.writeBytes(input, offset, length);
-    } else if (acquirePermit(type)) {
+      deferredRequests.writeLong(lastReadNanos).writeBytes(input, offset, length);
+    } else if (acquirePermit(type, lastReadNanos)) {
       executeRequest(input, offset, length);
     } else {
-      deferredRequests = Unpooled.buffer().writeBytes(input, offset, length);
+      deferredRequests = Unpooled.buffer().writeLong(lastReadNanos).writeBytes(input, offset, length);
     }
   }
 
   /** Returns whether a message may execute now; if not, schedules the deferred requests. */
-  private boolean acquirePermit(int type) {
-    long delayNanos = OpenFlow.isTableChange(type) ? device.acquireChangePermit() : 0;
+  private boolean acquirePermit(int type, long arrivalNanos) {
+    long delayNanos = OpenFlow.isTableChange(type) ? device.acquireChangePermit(arrivalNanos) : 0;
     if (delayNanos > 0) {
       channel
           .eventLoop()
@@ -217,11 +217,13 @@ final class ControllerConnection extends ByteToMessageDecoder {
     if (requests == null) {
       return;
     }
-    while (requests.isReadable()
-        && acquirePermit(requests.getUnsignedByte(requests.readerIndex() + 1))) {
-      int offset = requests.readerIndex();
+    while (requests.isReadable()) {
+      int offset = requests.readerIndex() + Long.BYTES;
+      if (!acquirePermit(requests.getUnsignedByte(offset + 1), requests.getLong(offset - Long.BYTES))) {
+        break;
+      }
       int length = requests.getUnsignedShort(offset + 2);
-      executeRequest(requests.skipBytes(length), offset, length);
+      executeRequest(requests.skipBytes(Long.BYTES + length), offset, length);
     }
     deferredRequests = requests.isReadable() ? requests.discardSomeReadBytes() : null;
     flush();

@@ -27,6 +27,9 @@ final class EmulatedSwitch implements SwitchHost {
   private static final long FOREIGN_COOKIE = 0;
   private static final int MAX_EXTRA_FLOW_COUNT = 1_000_000;
 
+  /** An idle switch saves the permits of this time. */
+  private static final long BURST_NANOS = 5_000_000;
+
   final EmulatedNetwork network;
   final int index;
   final SwitchPorts ports;
@@ -145,8 +148,11 @@ final class EmulatedSwitch implements SwitchHost {
     network.recorder.recordRole(Event.Type.ROLE_CHANGED, connection, connection.generation);
   }
 
-  /** Admits one rule change and returns 0, or returns the nanoseconds until the limit admits it. */
-  long acquireChangePermit() {
+  /**
+   * Admits one rule change and returns 0, or returns the nanoseconds until the limit admits it. The
+   * permits count from {@code arrivalNanos}, so a late event loop does not lower the rate.
+   */
+  long acquireChangePermit(long arrivalNanos) {
     long intervalNanos = network.getChangeIntervalNanos();
     if (intervalNanos == 0) {
       return 0;
@@ -155,8 +161,7 @@ final class EmulatedSwitch implements SwitchHost {
     if (nextChangeNanos - nowNanos > 0) {
       return nextChangeNanos - nowNanos;
     }
-    // Up to 5 ms of unused permits carry over, so that timer lateness does not lower the rate.
-    nextChangeNanos = Math.max(nextChangeNanos, nowNanos - 5_000_000) + intervalNanos;
+    nextChangeNanos = Math.max(nextChangeNanos, arrivalNanos - BURST_NANOS) + intervalNanos;
     return 0;
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,22 @@ class TableTest {
         List.of(OFType.BARRIER_REPLY),
         controller.readMessages().stream().map(OFMessage::getType).toList());
     assertEquals(4, network.getStatus().getRuleCount());
+  }
+
+  @Test
+  void lateEventLoopLosesNoPermitsAndIdleSwitchSavesNone() throws InterruptedException {
+    network.setRuleLimit(100);
+    Thread.sleep(300);
+    long startNanos = System.nanoTime();
+    controller.sendMessages(
+        IntStream.range(16, 46)
+            .mapToObj(label -> createTransitRule(label, label + 1))
+            .toArray(OFMessage[]::new));
+    long ruleCount = network.getStatus().getRuleCount();
+    assertTrue(ruleCount <= 2 + (System.nanoTime() - startNanos) / 10_000_000);
+    Thread.sleep(300);
+    controller.channel.runScheduledPendingTasks();
+    assertEquals(30, network.getStatus().getRuleCount());
   }
 
   private List<OFFlowStatsEntry> dumpRules() {
