@@ -162,9 +162,13 @@ final class ControllerConnection extends ByteToMessageDecoder {
     }
   }
 
-  /** Queues a message until the next {@link #flush}, unless {@code reason} is masked. */
-  void writeAsyncMessage(int type, int reason, ByteBuf message) {
+  /** Sends a message unless {@code reason} is masked. Those of one loop iteration share a write. */
+  void sendAsyncMessage(int type, int reason, ByteBuf message) {
     if (asyncMasks.allowsMessage(type, reason, role == OpenFlow.ROLE_SLAVE)) {
+      // Whoever has begun the output flushes it.
+      if (output == null) {
+        channel.eventLoop().execute(this::flush);
+      }
       getOutput().writeBytes(message, 0, message.writerIndex());
     }
   }
@@ -196,7 +200,8 @@ final class ControllerConnection extends ByteToMessageDecoder {
     } else if (acquirePermit(type, lastReadNanos)) {
       executeRequest(input, offset, length);
     } else {
-      deferredRequests = Unpooled.buffer().writeLong(lastReadNanos).writeBytes(input, offset, length);
+      deferredRequests =
+          Unpooled.buffer().writeLong(lastReadNanos).writeBytes(input, offset, length);
     }
   }
 
@@ -219,7 +224,8 @@ final class ControllerConnection extends ByteToMessageDecoder {
     }
     while (requests.isReadable()) {
       int offset = requests.readerIndex() + Long.BYTES;
-      if (!acquirePermit(requests.getUnsignedByte(offset + 1), requests.getLong(offset - Long.BYTES))) {
+      if (!acquirePermit(
+          requests.getUnsignedByte(offset + 1), requests.getLong(offset - Long.BYTES))) {
         break;
       }
       int length = requests.getUnsignedShort(offset + 2);

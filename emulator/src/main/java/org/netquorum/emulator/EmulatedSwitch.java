@@ -209,11 +209,8 @@ final class EmulatedSwitch implements SwitchHost {
 
   @Override
   public void sendAsyncMessage(int type, int reason, ByteBuf message) {
-    for (ControllerConnection connection : List.copyOf(connections)) {
-      connection.writeAsyncMessage(type, reason, message);
-      if (connection != writer) {
-        connection.flush();
-      }
+    for (ControllerConnection connection : connections) {
+      connection.sendAsyncMessage(type, reason, message);
     }
   }
 

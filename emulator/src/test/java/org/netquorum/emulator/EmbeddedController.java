@@ -77,6 +77,7 @@ final class EmbeddedController {
   }
 
   List<byte[]> readFrames() {
+    channel.runPendingTasks();
     List<byte[]> frames = new ArrayList<>();
     for (ByteBuf buffer = channel.readOutbound(); buffer != null; buffer = channel.readOutbound()) {
       while (buffer.isReadable()) {

@@ -184,7 +184,9 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   @Override
   public void sendFrame(int port, byte[] frame) {
-    session.sendNow(new ControllerMessage.PacketOut(port, Pipeline.RESERVED_QUEUE, frame));
+    session.send(new ControllerMessage.PacketOut(port, Pipeline.RESERVED_QUEUE, frame));
+    // The probes of a switch's ports are mostly due together, and then share one write.
+    context.scheduler().execute(session::flush);
   }
 
   @Override

@@ -91,6 +91,10 @@ public final class SwitchSession implements SwitchConnection.Handler {
     return xid;
   }
 
+  void flush() {
+    connection.flush();
+  }
+
   /** Sends {@code request}, and closes the connection if its reply stays incomplete. */
   public int sendRequest(ControllerMessage request) {
     return sendRequest(request, null);
