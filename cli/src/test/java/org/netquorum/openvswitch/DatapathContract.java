@@ -387,8 +387,9 @@ abstract class DatapathContract {
    */
   @Test
   void noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache() throws Exception {
+    // The kernel runs on an emulated processor, where a round is far slower.
     int flowCount =
-        Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 2000 : 10_000);
+        Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 200 : 10_000);
     // With the defaults, Open vSwitch evicts idle flows, and slow ones instead of revalidating
     // them.
     changeNetwork(

@@ -95,10 +95,10 @@ class SwitchBookingsTest {
 
   @Test
   void declaredLimitSendsPathsElsewhereAndThenRefuses() throws Exception {
-    // One entry is headroom.
+    // Two entries are headroom.
     for (String id : List.of("b", "d")) {
       loadNode(
-          "{'id': '%s', 'max_rules': %d}".formatted(id, readRuleBooking(id).getBookedCount() + 2));
+          "{'id': '%s', 'max_rules': %d}".formatted(id, readRuleBooking(id).getBookedCount() + 3));
     }
     try {
       reserve("first", 1, "--vlan 1").assertSuccess();
