@@ -696,6 +696,9 @@ abstract class DatapathContract {
 
   void assertMinimumRuleAge(String switchId, double minimumSeconds) {
     for (String rule : network.runOfctl(switchId, "--stats --sort dump-flows " + switchId)) {
+      if (rule.contains(DiamondNetwork.SENTINEL_MATCH)) {
+        continue; // Each confirmation replaces two.
+      }
       double ageSeconds = Double.parseDouble(rule.replaceAll(".*duration=([0-9.]+)s.*", "$1"));
       assertTrue(ageSeconds >= minimumSeconds, "younger than " + minimumSeconds + " s: " + rule);
     }
