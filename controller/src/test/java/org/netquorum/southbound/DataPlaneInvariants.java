@@ -1,11 +1,14 @@
 package org.netquorum.southbound;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -37,6 +40,9 @@ public final class DataPlaneInvariants {
 
   /** By the revision of a renewed path: the revision that created the path. */
   private final Map<Long, Long> originalRevisions = new HashMap<>();
+
+  /** By label, then by slot: the committed records with that label on any link of any path. */
+  private final Map<Integer, Map<Integer, ReservationRecord>> recordsByLabel = new HashMap<>();
 
   private boolean hasEarlyRules;
 
@@ -84,7 +90,7 @@ public final class DataPlaneInvariants {
    * label is committed. The first hop of a path that was down or released is exempt.
    */
   private void checkHopChange(FlowMatch match, Command command) {
-    for (ReservationRecord record : fixture.records.values()) {
+    for (ReservationRecord record : findRecordsWithLabel(match.label())) {
       for (PathVersion path : record.paths()) {
         if (command instanceof DeleteRule
             && path.labels()[0] == match.label()
@@ -147,6 +153,10 @@ public final class DataPlaneInvariants {
 
   /** After a commit, the ingress rule must still lead to a path that is booked for its rate. */
   void onCommitted(ReservationRecord before, ReservationRecord after) {
+    streamLabels(before).forEach(label -> recordsByLabel.get(label).remove(before.slot()));
+    streamLabels(after)
+        .forEach(label ->
+            recordsByLabel.computeIfAbsent(label, _ -> new TreeMap<>()).put(after.slot(), after));
     if (after != null && after.getCurrentPath() != null) {
       recordRestartCounts(after.getCurrentPath().revision());
     }
@@ -159,20 +169,27 @@ public final class DataPlaneInvariants {
     }
   }
 
+  private static IntStream streamLabels(ReservationRecord record) {
+    return record == null
+        ? IntStream.empty()
+        : record.paths().stream().flatMapToInt(path -> Arrays.stream(path.labels()));
+  }
+
+  private Collection<ReservationRecord> findRecordsWithLabel(int label) {
+    return recordsByLabel.getOrDefault(label, Map.of()).values();
+  }
+
   private List<FlowRule> findIngressRules(ReservationRecord record) {
     return fixture
         .getSwitch(record.demand().source())
         .tables
-        .streamRules()
-        .filter(rule ->
-            rule.createdRevision() == record.createdRevision()
-                && rule.meterId() != 0
-                && rule.priority() == rule.match().getPriority())
+        .streamRules(record.createdRevision())
+        .filter(rule -> rule.meterId() != 0 && rule.priority() == rule.match().getPriority())
         .toList();
   }
 
   private void checkIngress(FakeSwitch source, FlowRule rule) {
-    for (ReservationRecord record : fixture.records.values()) {
+    for (ReservationRecord record : findRecordsWithLabel(rule.outLabel())) {
       for (PathVersion path : record.paths()) {
         if (path.labels()[0] == rule.outLabel()) {
           require(

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,9 @@ public final class SwitchTables implements SwitchHost {
 
   /** The model's rules in the order of their first addition. */
   private final Map<FlowKey, Entry> rulesByKey = new LinkedHashMap<>();
+
+  /** The rules of {@link #listRules}, by the revision that created their reservation. */
+  private final Map<Long, Map<FlowKey, FlowRule>> pathRulesByRevision = new HashMap<>();
 
   private boolean isMuted;
 
@@ -132,6 +136,10 @@ public final class SwitchTables implements SwitchHost {
     return rulesByKey.values().stream().filter(Entry::isOnPath).map(Entry::rule);
   }
 
+  Stream<FlowRule> streamRules(long createdRevision) {
+    return pathRulesByRevision.getOrDefault(createdRevision, Map.of()).values().stream();
+  }
+
   /** Returns null if the switch has no such rule. */
   public FlowRule findRule(FlowKey key) {
     Entry entry = rulesByKey.get(key);
@@ -181,6 +189,7 @@ public final class SwitchTables implements SwitchHost {
   public void clear() {
     model.clear();
     rulesByKey.clear();
+    pathRulesByRevision.clear();
   }
 
   /** Returns {@code rule} as the controller reads it from a listing. */
@@ -229,14 +238,25 @@ public final class SwitchTables implements SwitchHost {
   @Override
   public void onRuleAdded(org.netquorum.switchmodel.FlowRule rule) {
     FlowRule decoded = decodeRule(rule);
-    rulesByKey.put(
-        decoded.getKey(), new Entry(rule, decoded, decoded.isOwn() && !isStaticRule(decoded)));
+    Entry entry = new Entry(rule, decoded, decoded.isOwn() && !isStaticRule(decoded));
+    removeFromIndex(rulesByKey.put(decoded.getKey(), entry));
+    if (entry.isOnPath()) {
+      pathRulesByRevision
+          .computeIfAbsent(decoded.createdRevision(), _ -> new LinkedHashMap<>())
+          .put(decoded.getKey(), decoded);
+    }
   }
 
   @Override
   public void onRuleRemoved(org.netquorum.switchmodel.FlowRule rule, boolean isReplaced) {
     if (!isReplaced) {
-      rulesByKey.remove(decodeRule(rule).getKey());
+      removeFromIndex(rulesByKey.remove(decodeRule(rule).getKey()));
+    }
+  }
+
+  private void removeFromIndex(Entry entry) {
+    if (entry != null && entry.isOnPath()) {
+      pathRulesByRevision.get(entry.rule().createdRevision()).remove(entry.rule().getKey());
     }
   }
 }
