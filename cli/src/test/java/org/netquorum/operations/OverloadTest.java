@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumClient;
@@ -21,6 +22,7 @@ import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.local.FaultInjector.Fault;
 
+@Tag("timed")
 class OverloadTest extends ClusterUnderLoad {
   private static final int MAX_CONCURRENT_CALLS = 12_000;
   private static final int MIN_REFUSAL_COUNT = 10_000;
