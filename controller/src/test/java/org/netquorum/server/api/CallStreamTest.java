@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -80,7 +81,9 @@ class CallStreamTest {
     server.close();
   }
 
+  /** All calls must end within the 6 s of one attempt, with every buffer tracked for leaks. */
   @Test
+  @Tag("timed")
   void eachOfManyConcurrentCallsGetsItsOwnResult() {
     // Together they exceed the size limit of a message and the limit on calls in progress.
     String prefix = "x".repeat(100);
