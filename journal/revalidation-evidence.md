@@ -48,3 +48,15 @@ The windows of writes and restorations still allow for the configured lag as loa
 **A wrong guess.** I expected a busy ingress to expose the seeded bug of one expiry. It did not: in a chain, each round starts just before the next request, so one expiry is nearly always enough.
 The bug needs a round that another change has started, on a switch whose chain is idle. When it survived that test too, the cause was a latency bug: one barrier reply adds two tasks,
 and the loop end was requested after the first, so the confirmation waited for a third round. Requests now follow the end of the event.
+
+**With processes.** Three controllers and one client on four shared cores of a host with a load average of 40 to 200, so all times are high. Milliseconds from a reserve until `INSTALLED`, as minimum, median and maximum of 10 or 15:
+
+| Cached flows | Open vSwitch 3.1, userspace, one revalidator | Emulator |
+|---|---|---|
+| A few | | 51, 61, 138 |
+| 10,000 | 216, 246, 354, with the third round of that bug | 93, 112, 159 |
+| 60,000 | 498, 598, 753 | 235, 418, 451 |
+
+With 60,000 flows, no frame sent after any of 10 reserves and 10 releases took the old rule (`noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache` with `-DcachedFlowCount=60000`). That is slower than the timer, which would have been too short.
+The emulator was faster than the real switch here; the switch shared its cores with three other daemons and the senders, so this does not calibrate the model.
+On the kernel datapath in QEMU, over TLS, rounds with 2,000 flows took up to 2.1 s, and the reserve rightly returned `COMMITTED` at its deadline. The test uses 200 flows there.
