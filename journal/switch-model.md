@@ -88,7 +88,7 @@ every link of the switch. A rule with a port and a label now names its one flow,
 ethertype and priority. The two were not measured apart.
 
 The tail of the larger run is unexplained. It saturates the 4 cores, and the rule limit carries over only 5 ms of permits, so a slower event loop
-lowers the rate of the busiest switch. That is a guess; it needs a run with spare cores.
+lowers the rate of the busiest switch. That is a guess; it needs a run with spare cores. [A later measurement](emulator-cost.md) confirmed it.
 
 ## Test views
 

@@ -139,7 +139,8 @@ public final class SwitchModel {
 
   /** Returns whether the state of a port can change the output of a packet. */
   public boolean hasFailoverGroup() {
-    return groups.values().stream().anyMatch(group -> group.type() == Group.Type.FAST_FAILOVER);
+    return !groups.isEmpty()
+        && groups.values().stream().anyMatch(group -> group.type() == Group.Type.FAST_FAILOVER);
   }
 
   public int getMeterCount() {

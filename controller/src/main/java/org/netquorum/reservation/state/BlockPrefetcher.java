@@ -2,7 +2,6 @@ package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -31,12 +30,6 @@ public final class BlockPrefetcher {
 
   /** The slot of each of {@link #links}, or 0 if it is not known yet. */
   private final IntArrayList linkSlots = new IntArrayList();
-
-  /** The link labels that are taken or may be released. */
-  private final IntArrayList labels = new IntArrayList();
-
-  /** The switches whose booked rules change. */
-  private final IntArrayList switches = new IntArrayList();
 
   // The records that are created or removed, as parallel lists.
   private final IntArrayList sources = new IntArrayList();
@@ -102,7 +95,6 @@ public final class BlockPrefetcher {
       EncodedRecord record = store.viewRecord(revisedSlots.getInt(index), view);
       if (record != null) {
         idHashes.add(record.hashId());
-        switches.add(record.getSource());
         collectLinks(record);
       }
     }
@@ -112,7 +104,6 @@ public final class BlockPrefetcher {
       if (record != null
           && (record.getPhase() != Phase.ACTIVE || record.getConfirmedRevision() != 0)) {
         collectLinks(record);
-        collectLabels(record);
       }
       if (record != null && record.getPhase() == Phase.RELEASED) {
         collectEndpoints(record);
@@ -122,12 +113,6 @@ public final class BlockPrefetcher {
     sum +=
         store.index.prefetchLinks(links, linkSlots)
             + store.index.prefetchEndpoints(sources, destinations, endpointSlots);
-    switches.addAll(sources);
-    sum += store.size.prefetchSources(switches) + store.prefetchLinkLabels(labels);
-    collectTargets();
-    sum += store.getBookings().getTables().prefetchSwitches(switches);
-    labels.clear();
-    switches.clear();
     linkSlots.clear();
     sources.clear();
     destinations.clear();
@@ -184,28 +169,6 @@ public final class BlockPrefetcher {
     for (int hop = 0; hop < reader.getHopCount(); hop++) {
       links.add(reader.getLink(hop));
       linkSlots.add(reader.getSlot());
-      labels.add(reader.getLabel(hop));
-    }
-  }
-
-  /** A link may belong to an inventory change of the same batch. */
-  private void collectTargets() {
-    Inventory inventory = store.getBookings().getInventory();
-    for (int index = 0; index < links.size(); index++) {
-      int link = links.getInt(index);
-      if (link >= 0 && link < inventory.getDirectedLinkCount()) {
-        switches.add(inventory.getTarget(link));
-      }
-    }
-  }
-
-  private void collectLabels(EncodedRecord record) {
-    for (int path = record.getFirstPath();
-        path < record.getLength();
-        path = record.getNextPath(path)) {
-      for (int hop = 0; hop < record.getHopCount(path); hop++) {
-        labels.add(record.getLabel(path, hop));
-      }
     }
   }
 

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 /** Counts, for each link label, the links of the whole network on which it is in use. */
 final class LabelUsage {
   /** A count that reaches this stays, so its label counts as used until the next snapshot load. */
@@ -31,16 +29,6 @@ final class LabelUsage {
     if (counts[label] != MAX_COUNT && --counts[label] == 0) {
       usedLabelCount--;
     }
-  }
-
-  /** See {@link BlockPrefetcher}. */
-  long prefetchLabels(IntArrayList labels) {
-    long sum = 0;
-    for (int index = 0; index < labels.size(); index++) {
-      int label = labels.getInt(index);
-      sum += label >= 0 && label < counts.length ? counts[label] : 0;
-    }
-    return sum;
   }
 
   boolean isUsed(int label) {

@@ -259,11 +259,6 @@ final class RecordStore {
     return sum;
   }
 
-  /** See {@link BlockPrefetcher}. */
-  long prefetchLinkLabels(IntArrayList labels) {
-    return linkLabelUsage.prefetchLabels(labels);
-  }
-
   /** Returns the slot that probably has the id with {@code idHash}, without reading its record. */
   int findLikelySlot(long idHash) {
     int bucket = slotsById.findFirst(idHash);

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
@@ -97,16 +96,6 @@ public final class StateSize {
     ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);
     ingressBytesBySwitch[record.getSource()] +=
         sign * (pathlessBytes + INGRESS_HOP_BYTES * hopCount);
-  }
-
-  /** See {@link BlockPrefetcher}. */
-  long prefetchSources(IntArrayList sources) {
-    long sum = 0;
-    for (int index = 0; index < sources.size(); index++) {
-      int source = sources.getInt(index);
-      sum += source >= 0 && source < ingressBytesBySwitch.length ? ingressBytesBySwitch[source] : 0;
-    }
-    return sum;
   }
 
   private static int sumLongestPaths(EncodedRecord record) {

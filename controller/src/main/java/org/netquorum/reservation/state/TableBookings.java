@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -156,16 +155,6 @@ public final class TableBookings {
         .setKind(KINDS.indexOf(kind))
         .setLimit(limit)
         .build();
-  }
-
-  /** See {@link BlockPrefetcher}. */
-  long prefetchSwitches(IntArrayList switches) {
-    long sum = 0;
-    for (int index = 0; index < switches.size(); index++) {
-      int offset = getOffset(switches.getInt(index), TableKind.RULES);
-      sum += offset >= 0 && offset < values.length ? values[offset] : 0;
-    }
-    return sum;
   }
 
   /** Adds the record's entries if {@code sign} is 1, and removes them if it is -1. */

@@ -100,6 +100,9 @@ public final class SentinelPool implements RevalidationSignals {
   private int timeoutCount;
   private boolean isOpen = true;
 
+  /** The budget for which an update has nothing to do until the next request, or -1. */
+  private int settledBudget = -1;
+
   /** {@code epoch} separates the cookies of this pool from those of other owners. */
   public SentinelPool(Scheduler scheduler, SwitchSession session, long epoch, Entries entries) {
     this.scheduler = scheduler;
@@ -112,6 +115,7 @@ public final class SentinelPool implements RevalidationSignals {
 
   /** Takes over the sentinels among {@code listedRules}, and returns the other rules. */
   public List<FlowRule> adoptSentinels(List<FlowRule> listedRules) {
+    settledBudget = -1;
     List<FlowRule> otherRules = new ArrayList<>(listedRules.size());
     for (FlowRule rule : listedRules) {
       int index = pipeline.findSentinelIndex(rule.getKey());
@@ -142,7 +146,7 @@ public final class SentinelPool implements RevalidationSignals {
    * Adds and deletes sentinels for the recent rate and the budget. The pool keeps its peak size.
    */
   public void updateSentinels() {
-    if (!isOpen) {
+    if (!isOpen || entries.getBudget() == settledBudget) {
       return;
     }
     long nowNanos = scheduler.getNanos();
@@ -157,7 +161,9 @@ public final class SentinelPool implements RevalidationSignals {
       }
     }
     int freeCount = publishCounts();
+    boolean isSettled = true;
     for (Sentinel sentinel : sentinels) {
+      isSettled &= sentinel.isReady();
       if (!sentinel.isHeld
           && !sentinel.isChanging
           && sentinel.index <= maxCount
@@ -166,6 +172,7 @@ public final class SentinelPool implements RevalidationSignals {
         sendAddition(sentinel);
       }
     }
+    settledBudget = isSettled && !hasDeletion && openBatch.isEmpty() ? entries.getBudget() : -1;
     if (hasDeletion || !openBatch.isEmpty()) {
       endBatch();
     }
@@ -189,6 +196,7 @@ public final class SentinelPool implements RevalidationSignals {
   }
 
   private void sendAddition(Sentinel sentinel) {
+    settledBudget = -1;
     sentinel.revision = ++lastRevision;
     sentinel.isChanging = true;
     int xid = session.send(new AddRule(createRule(sentinel)));
@@ -343,6 +351,7 @@ public final class SentinelPool implements RevalidationSignals {
 
   /** Takes {@code sentinel} as absent. If it is not, its next addition overwrites it. */
   private void completeRequest(Sentinel sentinel, boolean isObserved) {
+    settledBudget = -1;
     Listener listener = sentinel.listener;
     sentinel.listener = null;
     sentinel.isHeld = false;

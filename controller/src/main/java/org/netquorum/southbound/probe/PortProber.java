@@ -11,7 +11,8 @@ import org.netquorum.southbound.probe.ProbeScheduler.Priority;
 
 /**
  * Probes one end of a link, in rounds. A round sends short probes until one returns, and then
- * full-size ones. A carrier loss ends the round, so an earlier probe never verifies a new cable.
+ * full-size ones. The first probe of a link that is known to carry that size serves both purposes.
+ * A carrier loss ends the round, so an earlier probe never verifies a new cable.
  */
 final class PortProber extends ProbeScheduler.Task {
   private static final long MILLISECOND_NANOS = 1_000_000;
@@ -21,7 +22,14 @@ final class PortProber extends ProbeScheduler.Task {
 
   private static final int MIN_PERIOD_MILLIS = 40_000;
   private static final int MAX_PERIOD_MILLIS = 60_000;
+
+  /**
+   * Ports that start together repeat from this time on, which gives the rate of the mean period.
+   */
+  private static final int MIN_FIRST_PERIOD_MILLIS = 10_000;
+
   private static final int FAULT_PERIOD_MILLIS = 2000;
+  private static final int MAX_MTU_BYTES = ProbeResult.MTUS_BYTES.getFirst();
   private static final int MIN_POLL_MILLIS = 20;
   private static final int MAX_POLL_MILLIS = 1000;
 
@@ -57,6 +65,7 @@ final class PortProber extends ProbeScheduler.Task {
   private long timeoutNanos;
   private int pollMillis = MIN_POLL_MILLIS;
   private int returnedMtuBytes;
+  private int minPeriodMillis = MIN_FIRST_PERIOD_MILLIS;
 
   /** Whether the right switch has returned a probe of this round from a port without a link. */
   private boolean returnedUnlinked;
@@ -189,7 +198,11 @@ final class PortProber extends ProbeScheduler.Task {
     timeoutNanos = probes.scheduler.getNanos() + timeoutMillis * MILLISECOND_NANOS;
     scheduleStep(priority, timeoutMillis);
     if (stage == Stage.VERIFYING) {
-      parent.sendProbe(port, nonce, 0);
+      boolean isFullSize =
+          attemptCount == 1
+              && result.state() == State.VERIFIED
+              && result.mtuBytes() == MAX_MTU_BYTES;
+      parent.sendProbe(port, nonce, isFullSize ? MAX_MTU_BYTES : 0);
       return;
     }
     for (int mtuBytes : ProbeResult.MTUS_BYTES.subList(0, attemptCount == 1 ? 1 : 2)) {
@@ -236,6 +249,11 @@ final class PortProber extends ProbeScheduler.Task {
     } else if (stage == Stage.VERIFYING) {
       isUnverifiedSinceCarrierLoss = false;
       setState(State.VERIFIED, null);
+      if (mtuBytes == MAX_MTU_BYTES) {
+        returnedMtuBytes = mtuBytes;
+        finishMeasurement();
+        return;
+      }
       stage = Stage.MEASURING_MTU;
       attemptCount = 0;
       // A flapping port mostly loses its carrier before this step.
@@ -243,7 +261,7 @@ final class PortProber extends ProbeScheduler.Task {
       priority = Priority.BACKGROUND;
     } else if (ProbeResult.MTUS_BYTES.contains(mtuBytes)) {
       returnedMtuBytes = Math.max(returnedMtuBytes, mtuBytes);
-      if (returnedMtuBytes == ProbeResult.MTUS_BYTES.getFirst()) {
+      if (returnedMtuBytes == MAX_MTU_BYTES) {
         finishMeasurement();
       }
     }
@@ -256,8 +274,9 @@ final class PortProber extends ProbeScheduler.Task {
   private void finishMeasurement() {
     setResult(new ProbeResult(result.state(), returnedMtuBytes));
     int jitterMillis =
-        Math.floorMod(HashCommon.mix(nonce + link), MAX_PERIOD_MILLIS - MIN_PERIOD_MILLIS);
-    finishRound(MIN_PERIOD_MILLIS + jitterMillis);
+        Math.floorMod(HashCommon.mix(nonce + link), MAX_PERIOD_MILLIS - minPeriodMillis);
+    finishRound(minPeriodMillis + jitterMillis);
+    minPeriodMillis = MIN_PERIOD_MILLIS;
   }
 
   private void finishUnverifiedRound() {

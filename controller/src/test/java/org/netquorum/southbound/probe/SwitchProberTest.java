@@ -48,10 +48,17 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   }
 
   @Test
-  void idlePortSendsAShortAndAFullSizeProbeAboutOnceAMinute() {
-    events.runFor(600_000);
+  void idlePortSendsOneFullSizeProbeAboutOnceAMinuteAtAnEvenRate() {
+    events.runFor(10_000);
+    sentFrames.clear();
+    for (int interval = 0; interval < 60; interval++) {
+      int previousCount = sentFrames.size();
+      events.runFor(10_000);
+      assertTrue(sentFrames.size() - previousCount < 0.35 * LINK_COUNT, "interval " + interval);
+    }
 
-    assertEquals(12, sentFrames.size() / 2.0 / LINK_COUNT, 1);
+    assertEquals(12, sentFrames.size() / (double) LINK_COUNT, 1);
+    assertTrue(sentFrames.stream().allMatch(frame -> frame.mtuBytes() == 1526));
     assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
   }
 
