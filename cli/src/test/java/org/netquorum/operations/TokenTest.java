@@ -170,7 +170,11 @@ class TokenTest {
 
   @Test
   void pausedControllerAdmitsTheRemovalOfAPinThatStallsOwnership() throws Exception {
-    runCommand("quorum", "ownership", "--write-quorum=3", "--read-quorum=1").assertSuccess();
+    // An election leaves the outcome of the pin unknown; any other failure fails the test.
+    waitUntil(
+            () -> runCommand("quorum", "ownership", "--write-quorum=3", "--read-quorum=1"),
+            result -> !result.output().contains("OUTCOME_UNKNOWN: the leader changed"))
+        .assertSuccess();
     cluster.killProcesses(List.of("c3"));
     // The log commits this change, and no read of the tokens completes until it is visible.
     JsonNode reply = sendRequest("PUT", "tokens/stalled", "{\"role\": \"reader\"}");
