@@ -56,13 +56,23 @@ The median is level again within the noise. The p99 is probably still 0.5 to 1.5
 | Probes and packet-ins of one loop iteration share a write | Start-up of 1,000 switches, with other changes in the build: switch threads 10.0 to 8.1 s, emulator 3.6 to 2.5 s |
 | A periodic round sends one full-size probe instead of two probes | Half of the idle probe messages, by counting: 14,400 a second on the reference network |
 | The first period is 10 to 60 s | All 240,000 ports used to repeat between 40 and 60 s after the start, at 2.5 times the mean rate; `SwitchProberTest` bounds the rate |
-| A tick skips a sentinel pool that is complete and unused | `updateSentinels` had 30 to 44 of about 600 samples of the switch thread; not measured afterwards |
+| A tick skips a sentinel pool that is complete and unused | `updateSentinels` had 30 to 44 of about 600 samples of the switch thread. Ticks went from 96 to 124 samples to 47, as in 0.3.0 |
 | Table bookings, label counts and ingress sizes are prefetched | None: 7.6 us per write against 7.4 us, side by side, although those misses had a fifth of the samples. Removed again; commit d36f2f4c has it |
+
+## Storm and peak
+
+2,000 switches and 13,000 reservations, with 10,000 port events/s and then 2,500 requests/s. Latencies are p50 / p99 of `INSTALLED`. The last run had a quieter machine, so it flatters the changes.
+
+| Build | Load average at the start | Switch threads, s | Emulator, s | Storm, ms | Peak, ms |
+|---|---|---|---|---|---|
+| 0.3.0 | 258 | 41.7 | 21.3 | 597 / 3,940 | 551 / 1,021 |
+| With sentinels; probes were a quarter of the emulator's samples | 191 | 53.8 | 31.4 | 1,965 / 9,036 | 2,681 / 8,962; 15% `OVERLOADED` |
+| Plus single periodic probes, the even first period and settled pools | 58 | 43.6 | 24.0 | 518 / 4,559 | 447 / 970 |
+
+The last build started 5,000 switches in 23 s, and restored 9,400 of 33,000 reservations there in 2.4 / 4.6 s. `check` found no violation in that history.
 
 ## What remains
 
-- With 2,000 switches, 10,000 port events/s and then 2,500 requests/s, the build with sentinels needed 54 s on the switch threads and 31 s in the emulator, against 42 s and 21 s for 0.3.0, and was overloaded where
-  0.3.0 was not. That was before the last three changes of probes and sentinels. Probes were a quarter of the emulator's samples, and ticks had 96 to 124 samples against 42 to 47.
 - Sentinels add 35,000 flow-mods to the 60,000 additions of this failure.
 - A probe is repeated after 250 ms even if the switch has answered nothing since, so an overload causes more probes.
 - A command window grows only below a latency of 100 ms. Where the path to the switch takes that long by itself, a window that has shrunk stays small. That is as in 0.3.0.
