@@ -18,3 +18,13 @@ no record, history entry or fence. It costs one commit, and is linearizable.
 | Dry run with a path | 8.6 | 45 |
 | `NO_PATH` with `min_delay_us` | 9.0 | 56 |
 | `NO_CAPACITY` for 4,000,000 Mbit/s | 8.4 | 22 |
+
+## The figure has its own cause
+
+A fuzzer with small tables got "egress_port 20 has capacity_mbps 150, of which 135 are booked; at most 0 Mbit/s fit". Each half was true: the port refused the 85 Mbit/s of the request, and a full table refused even 1.
+But the message named only the port, so a user would have freed the wrong resource. The explanation now also names what refuses `max_bandwidth_mbps` + 1, unless that is the same cause. This ended two more wrong causes:
+
+- "limited by" named the first link of the widest path that lacked the *requested* bandwidth, and not its narrowest link.
+- A full transit switch was blamed whenever the search had met it, even if no path through it had the bandwidth. A refusal without figures can still do that, since ruling it out takes a search.
+
+The lead that a full end shows `down_reason` `NO_CAPACITY` without any path did not reproduce, with or without a confirming ingress: the reason comes from a search that ignores all bookings. `TableLimitTest` keeps the case.

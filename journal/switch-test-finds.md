@@ -44,7 +44,7 @@ Labelled probes would need no new filter, but the far switch of an older path co
 
 An upgrade with exactly full tables lost none of 36,000 frames, and resizes and releases worked. But the source could not add its probe rules, so its links stayed `PENDING`. After one link failure its 7 reservations
 stayed `DOWN`, also after the repair, since their drop rules held the entries. Release 0.3.0 restored them within 3.5 s, and so did this one in 1 s with enough free entries.
-Deleting drop rules for the static rules would restore a part of the reservations, but gives the packets of the others to foreign rules. That was not built; the upgrade has a step instead.
+Deleting drop rules for the static rules would restore a part of the reservations, but gives the packets of the others to foreign rules. That was not built; the upgrade has a step instead. The case of the source was ended later, without deleting a rule: see OUTAGE-80-static-rules-block-restoration.md.
 
 ## Open: probes that only one end loses (MINOR-50)
 

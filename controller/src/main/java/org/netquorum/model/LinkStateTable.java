@@ -23,6 +23,11 @@ public interface LinkStateTable {
     return false;
   }
 
+  /** Returns whether, by its last report, the link's source has not confirmed its probe rules. */
+  default boolean lacksProbeRules(int directedLink) {
+    return false;
+  }
+
   /** Returns the largest of {@link ProbeResult#MTUS_BYTES} that the last reports confirm. */
   default int getVerifiedMtuBytes(int directedLink) {
     return ProbeResult.FULLY_VERIFIED.mtuBytes();

@@ -17,6 +17,7 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -142,8 +143,8 @@ public final class PathPlanner {
 
   /**
    * Returns candidates like those of {@link #planPath} for a record that has no working path. If no
-   * path is fresh, they may cross links whose last report is late: such a path can at worst be
-   * broken too, and is then restored in turn.
+   * path is fresh, they may cross links whose last report is late, or that cannot be probed: such a
+   * path can at worst be broken too.
    */
   public RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
@@ -155,11 +156,34 @@ public final class PathPlanner {
     RestorationSearch fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
     return fresh.candidates().isEmpty() && (fresh.excludedUncertain() || !wasCurrent)
         ? new RestorationSearch(
-            findCandidates(bookings, record, contendedMbps, linkStates::getReportedState)
+            findCandidates(
+                    bookings,
+                    record,
+                    contendedMbps,
+                    link -> getFallbackState(bookings.getInventory(), link))
                 .candidates(),
             /* excludedUncertain= */ true,
             fresh.excludedFull())
         : fresh;
+  }
+
+  /**
+   * Returns the reported state, or {@code DAMPED} for a link with a carrier that no probe can
+   * verify. The entries that its probe rules need may be those of the records that wait for it.
+   */
+  private LinkState getFallbackState(Inventory inventory, int link) {
+    LinkState state = linkStates.getReportedState(link);
+    return state == LinkState.UNVERIFIED
+            && (refusesProbeRules(inventory, link) || refusesProbeRules(inventory, link ^ 1))
+        ? LinkState.DAMPED
+        : state;
+  }
+
+  private boolean refusesProbeRules(Inventory inventory, int directedLink) {
+    return linkStates.lacksProbeRules(directedLink)
+        && switchStates
+            .getConditions(inventory.getSource(directedLink))
+            .containsKey(SwitchCondition.REFUSED_RULE);
   }
 
   /** Returns the full links without which {@code record} would have a path. */
@@ -184,7 +208,8 @@ public final class PathPlanner {
         pathFinders
             .apply(inventory)
             .findLinks(
-                createQuery(record.demand(), _ -> true, _ -> false), this::getLastKnownState);
+                createQuery(record.demand(), _ -> true, _ -> false),
+                link -> getLastKnownState(inventory, link));
     if (result.links() != null) {
       return DownReason.NO_CAPACITY;
     }
@@ -194,8 +219,8 @@ public final class PathPlanner {
   }
 
   /** Leaves only a stale link uncertain, since the other uncertain states can last. */
-  private LinkState getLastKnownState(int link) {
-    LinkState state = linkStates.getReportedState(link);
+  private LinkState getLastKnownState(Inventory inventory, int link) {
+    LinkState state = getFallbackState(inventory, link);
     return state.isUncertain() && state != LinkState.STALE ? LinkState.DOWN : state;
   }
 
@@ -210,7 +235,8 @@ public final class PathPlanner {
                 .isEmpty());
   }
 
-  private LinkState getOptimisticState(int link) {
+  /** Returns {@code UP} for a link whose state is uncertain. */
+  public LinkState getOptimisticState(int link) {
     LinkState state = linkStates.getState(link);
     return state.isUncertain() ? LinkState.UP : state;
   }
@@ -260,7 +286,8 @@ public final class PathPlanner {
         : result;
   }
 
-  @Nullable String findBlockingSwitch(
+  /** Returns the id of an avoided switch on a path that has {@code bandwidthMbps}, or null. */
+  public @Nullable String findBlockingSwitch(
       LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
     Inventory inventory = bookings.getInventory();
     if (avoidedSwitches.getSwitches(inventory).isEmpty()) {

@@ -97,6 +97,14 @@ class RefusalCauseTest {
   }
 
   @Test
+  void messageNamesTheNarrowestLinkOfTheWidestPath() {
+    cluster.await(cluster.reserve(1, "other", "a", "b", 900));
+    assertMessageEnd(
+        "at most 600 Mbit/s fit, limited by the link from \"c\" port 3 to \"b\"",
+        cluster.assertRefused(Reason.NO_CAPACITY, reserve("a", "b", 3000, 1000)));
+  }
+
+  @Test
   void fullPathHasAMaxBandwidthOfZero() {
     cluster.await(cluster.reserve(1, "other", "x", "y", 100));
     ErrorDetails details =

@@ -10,15 +10,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.AccessPort;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.TableBookings;
+import org.netquorum.reservation.wire.Request;
 
 /** Rules and meters are booked like bandwidth. */
 class TableLimitTest {
@@ -53,6 +60,59 @@ class TableLimitTest {
     assertTrue(
         assertNoCapacity(cluster.reserve(1, "r1", "a", "b", 1)).contains("\"a\" has max_meters 2"));
     cluster.await(cluster.reserve(1, "r1", "b", "a", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "d", "bc"})
+  void refusalByAnAccessPortAlsoNamesTheFullTableThatAdmitsNoBandwidth(String fullSwitches) {
+    var port = AccessPort.newBuilder().setPort(20).setCapacityMbps(150);
+    cluster.await(loadNode(Node.newBuilder().setId("d").addAccessPorts(port)));
+    fullSwitches.chars().forEach(id -> limitRules(Character.toString(id), 0));
+    String message = assertNoCapacity(reserveToPort(200));
+    assertTrue(message.contains("egress_port 20 of switch \"d\" has capacity_mbps 150"), message);
+    assertTrue(
+        message.matches(
+            ".*at most 0 Mbit/s fit, since switch \"[" + fullSwitches + "]\" has max_rules.*"),
+        message);
+  }
+
+  @Test
+  void refusalByAnAccessPortAlsoNamesTheLinkThatAdmitsLessBandwidth() {
+    var port = AccessPort.newBuilder().setPort(20).setCapacityMbps(1500);
+    cluster.await(loadNode(Node.newBuilder().setId("d").addAccessPorts(port)));
+    String message = assertNoCapacity(reserveToPort(2000));
+    assertTrue(message.contains("at most 1000 Mbit/s fit, limited by the link from"), message);
+  }
+
+  @Test
+  void fullTableIsNotBlamedIfNoPathThroughItHasTheBandwidth() {
+    cluster.await(cluster.reserve(1, "r0", "b", "d", 900));
+    limitRules("b", 0);
+    cluster.await(cluster.reserve(1, "r1", "c", "d", 700));
+    String message = assertNoCapacity(cluster.reserve(1, "r2", "a", "d", 500));
+    assertFalse(message.contains("max_rules"), message);
+    assertTrue(message.contains("at most 300 Mbit/s fit, limited by the link from \"c\""), message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fullDestinationDoesNotHideThatNoPathExists(boolean confirmsIngress) {
+    reserve("r0");
+    cluster.await(
+        loadNode(Node.newBuilder().setId("d").setMaxRules(getBookedCount("d", TableKind.RULES))));
+    cluster.confirmsIngress = confirmsIngress;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    assertEquals(DownReason.NO_PATH, cluster.getState().findRecord("r0").downReason());
+    cluster.assertRefused(Reason.NO_PATH, cluster.reserve(1, "r1", "a", "d", 1));
+  }
+
+  private CompletableFuture<?> reserveToPort(long bandwidthMbps) {
+    var match = new TrafficMatch(20, 1, 0, 0, 0, 0, 20);
+    var endpoints = new WriteRequest.Endpoints("a", "d", 1000, match);
+    return cluster.submit(1, Request.Kind.RESERVE, "r", 0, bandwidthMbps, endpoints);
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.model.SentinelBudget;
+import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.Pipeline;
 
 /**
@@ -31,6 +32,7 @@ import org.netquorum.southbound.openflow.Pipeline;
 class FullTableRecoveryTest {
   private static final int MAX_RULE_COUNT = 16 + SentinelBudget.MIN_COUNT;
   private static final int FIRST_LINK_OF_X = 0;
+  private static final int FIRST_LINK_OF_Y = 2;
 
   private SimulatedDeployment deployment;
   private final List<String> ids = new ArrayList<>();
@@ -161,6 +163,39 @@ class FullTableRecoveryTest {
     deployment.getEvents().runFor(20_000);
     assertAllDeliverThroughY();
     assertTrue(tables.listAllRules().stream().anyMatch(Pipeline::isMplsDropRule));
+  }
+
+  /** OUTAGE-80: the source holds what release 0.3.0 wrote, and has no further entry. */
+  @Test
+  void sourceWithoutEntriesForItsStaticRulesIsRestoredAndKeepsDroppingUnknownLabels() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(4);
+    deployment.getHosts().forEach(ControllerHost::killProcess);
+    var tables = getSwitch("a").getTables();
+    tables.listAllRules().stream()
+        .filter(SwitchTables::isStaticRule)
+        .forEach(rule -> tables.loseRule(rule.getKey()));
+    tables.putRule(Pipeline.createMplsDropRule(39_999));
+    shrinkTable("a", 0);
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(5_000);
+    deployment.getDataPlane().getSwitches().forEach(SimulatedSwitch::dialControllers);
+    deployment.getEvents().runFor(20_000);
+
+    DataPlane dataPlane = deployment.getDataPlane();
+    dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, true);
+    deployment.getEvents().runFor(5_000);
+    for (Reservation reservation : readReservations()) {
+      assertEquals(
+          Reservation.DownReason.NO_PATH, reservation.getDownReason(), reservation.toString());
+    }
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, false);
+    deployment.getEvents().runFor(10_000);
+    assertAllDeliverThroughY();
+    assertEquals(
+        List.of(Pipeline.createMplsDropRule(39_999)),
+        tables.listAllRules().stream().filter(SwitchTables::isStaticRule).toList());
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord;
@@ -22,6 +23,7 @@ import org.netquorum.reservation.wire.StoredSwitchAttributes;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TestRules;
 
 /** The owner keeps switch 0 within its declared or learned limits. Durations are virtual time. */
@@ -265,6 +267,26 @@ class TableLimitTest {
     fixture.connectAll();
     fixture.events.runFor(200);
     assertEquals(expected, fixture.records);
+    fixture.invariants.checkConverged();
+  }
+
+  /** OUTAGE-80, as after a link is added to a full switch. */
+  @ParameterizedTest
+  @CsvSource({"RULES, true", "RULES, false", "METERS, true", "METERS, false"})
+  void newPathWaitsForNoStaticRuleButTheMplsDropRule(TableKind kind, boolean refusesDropRule) {
+    target.staticRefusal =
+        command ->
+            command instanceof AddRule add
+                && Pipeline.isMplsDropRule(add.rule()) == refusesDropRule;
+    target.restart();
+    fixture.connectAll();
+    fixture.events.runFor(200);
+    reservePaths(kind, 1);
+    fixture.events.runFor(5000);
+    assertEquals(Set.of("s0 REFUSED_RULE"), getConditions());
+    assertEquals(refusesDropRule ? 0 : 1, countConfirmed());
+    target.staticRefusal = _ -> false;
+    fixture.events.runFor(8000);
     fixture.invariants.checkConverged();
   }
 

@@ -66,13 +66,13 @@ final class RefusalAnalysis {
           case PathResult.Found(int[] pathLinks) -> pathLinks;
           case null, default -> new int[0];
         };
-    return findTransitShortage(links);
+    return findTransitShortage(links, search.bandwidthMbps());
   }
 
-  private @Nullable String findTransitShortage(int[] links) {
+  private @Nullable String findTransitShortage(int[] links, long bandwidthMbps) {
     PathRequirement path = search.getRequirement();
     return Arrays.stream(links)
-        .filter(link -> bookings.hasCapacity(link, path.bandwidthMbps(), path.heldPaths()))
+        .filter(link -> bookings.hasCapacity(link, bandwidthMbps, path.heldPaths()))
         .filter(link -> !bookings.hasFreeTransitRule(link, path))
         .mapToObj(link ->
             new SwitchShortage.Table(
@@ -85,7 +85,7 @@ final class RefusalAnalysis {
   /** Returns the error without a search, and so without figures. */
   ApiException createPlainError(Reason reason) {
     if (reason == Reason.NO_CAPACITY) {
-      return new ApiException(reason, describeMissingCapacity());
+      return new ApiException(reason, describeMissingCapacity(transitShortage));
     }
     String cause = findEndpointCause();
     return createNoPathError(
@@ -186,15 +186,57 @@ final class RefusalAnalysis {
     ErrorDetails.Builder details = ErrorDetails.newBuilder().setMaxBandwidthMbps(fittingMbps);
     IntSet blockingLinks = findBlockingLinks(widest);
     blockingLinks.forEach(link -> details.addBlockingLinks(encodeLink(link)));
-    String message = describeMissingCapacity() + "; at most " + fittingMbps + " Mbit/s fit";
-    if (!blockingLinks.isEmpty() && transitShortage == null && endpointShortage == null) {
-      String shortage = findTransitShortage(blockingLinks.toIntArray());
-      message +=
-          shortage == null
-              ? ", limited by " + describeLink(blockingLinks.iterator().nextInt())
-              : ", since " + shortage;
+    // The refused search also meets full switches through which no path has the bandwidth.
+    String blamedTransit = findWidePath(search.bandwidthMbps()) == null ? null : transitShortage;
+    String message = describeMissingCapacity(blamedTransit);
+    return new ApiException(
+            Reason.NO_CAPACITY,
+            "%s; at most %d Mbit/s fit%s"
+                .formatted(message, fittingMbps, describeLimit(fittingMbps + 1, widest, message)))
+        .withDetails(details.build());
+  }
+
+  /**
+   * Returns a clause with what refuses {@code refusedMbps}, which may differ from what refuses the
+   * request. It is empty if {@code message} names that cause.
+   */
+  private String describeLimit(long refusedMbps, int @Nullable [] widest, String message) {
+    SwitchShortage atEndpoint = findEndpointShortage(refusedMbps);
+    if (atEndpoint != null) {
+      return describeFurtherCause(atEndpoint.describe(bookings), message);
     }
-    return new ApiException(Reason.NO_CAPACITY, message).withDetails(details.build());
+    int[] widePath = findWidePath(refusedMbps);
+    if (widePath != null) {
+      String cause = findTransitShortage(widePath, refusedMbps);
+      if (cause != null) {
+        return describeFurtherCause(cause, message);
+      }
+      String avoidedId =
+          planner.findBlockingSwitch(bookings, demand, refusedMbps, search.getHeldPaths());
+      if (avoidedId != null) {
+        return avoidedId.equals(blockingSwitchId) && endpointShortage == null
+            ? ""
+            : ", since switch \"%s\" cannot install rules".formatted(avoidedId);
+      }
+    }
+    int[] path = widest == null ? findPathAvoiding(IntSet.of()) : widest;
+    return Arrays.stream(path == null ? new int[0] : path)
+        .filter(link -> !bookings.hasCapacity(link, refusedMbps, search.getHeldPaths()))
+        .mapToObj(link -> ", limited by " + describeLink(link))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static String describeFurtherCause(String cause, String message) {
+    return message.contains(cause) ? "" : ", since " + cause;
+  }
+
+  /** Returns a path that may work and has {@code bandwidthMbps}, whatever its tables hold. */
+  private int @Nullable [] findWidePath(long bandwidthMbps) {
+    return findLinks(
+        demand.maxDelayMicros(),
+        link -> bookings.hasCapacity(link, bandwidthMbps, search.getHeldPaths()),
+        planner::getOptimisticState);
   }
 
   /**
@@ -239,7 +281,7 @@ final class RefusalAnalysis {
     return new ApiException(Reason.NO_PATH, "there is no path " + describeEnds() + ": " + cause);
   }
 
-  private String describeMissingCapacity() {
+  private String describeMissingCapacity(@Nullable String blamedTransit) {
     if (endpointShortage != null) {
       return "bandwidth_mbps %d %s does not fit: %s"
           .formatted(search.bandwidthMbps(), describeEnds(), endpointShortage);
@@ -253,7 +295,7 @@ final class RefusalAnalysis {
                 ? ""
                 : ", except through switch \"%s\", which cannot install rules; see \"netquorum status\""
                     .formatted(blockingSwitchId),
-            transitShortage == null ? "" : ": " + transitShortage);
+            blamedTransit == null ? "" : ": " + blamedTransit);
   }
 
   private String describeEnds() {

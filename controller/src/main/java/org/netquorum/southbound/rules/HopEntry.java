@@ -101,7 +101,7 @@ final class HopEntry extends RuleEntry {
         && committed.pathRevision() == hop.getPathRevision()
         && (earlyRule == null || isEarlyRuleCommitted())
         && holdsRule(committed)
-        && table.getStaticRules().awaitRules(this);
+        && table.getStaticRules().awaitDropRule(this);
   }
 
   @Override
@@ -115,7 +115,7 @@ final class HopEntry extends RuleEntry {
     }
     installedHop = target;
     otherInstalledRule = null;
-    if (table.getStaticRules().awaitRules(this)) {
+    if (table.getStaticRules().awaitDropRule(this)) {
       sendConfirmation();
     }
     return null;

@@ -218,14 +218,14 @@ final class IngressEntry extends RuleEntry {
         collectOverlaps());
   }
 
-  /** A new path also waits for the static rules of its ingress. */
+  /** A new path also waits for the MPLS drop rule of its ingress. */
   private HopStatus awaitHops() {
     ReservationRecord record = IngressState.findUnreleased(records);
     PathVersion path = record == null ? null : record.getCurrentPath();
     if (record == null
         || path == null
         || (path.revision() > record.confirmedRevision()
-            && !table.getStaticRules().awaitRules(this))) {
+            && !table.getStaticRules().awaitDropRule(this))) {
       return HopStatus.PENDING;
     }
     boolean isPathInUse = installedRule != null && installedRule.outLabel() == path.labels()[0];

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 
-/** The desired {@link StaticRules} of one listed switch, and what waits until it holds them all. */
+/** The desired {@link StaticRules} of one listed switch, and what waits for them. */
 final class StaticRuleSet {
   private final RuleTable table;
   private final Set<FixedEntry> missingEntries = new HashSet<>(0);
   private final Set<Runnable> waitingTasks = new LinkedHashSet<>(0);
+  private final Set<Runnable> dropRuleTasks = new LinkedHashSet<>(0);
   private List<FixedEntry> entries = List.of();
   private @Nullable FixedEntry dropEntry;
 
@@ -46,6 +47,7 @@ final class StaticRuleSet {
     }
     changed.addAll(retainedEntries);
     retainedEntries.clear();
+    runReadyTasks();
     return changed;
   }
 
@@ -59,8 +61,8 @@ final class StaticRuleSet {
         installed != null
             && Pipeline.isMplsDropRule(installed)
             && missingEntries.contains(dropEntry);
-    if (isRetained) {
-      retainedEntries.add(entry);
+    if (isRetained && retainedEntries.add(entry)) {
+      runReadyTasks();
     }
     return isRetained;
   }
@@ -72,11 +74,41 @@ final class StaticRuleSet {
       retainedEntries.clear();
       released.forEach(table::enqueue);
     }
-    if (wasMissing && missingEntries.isEmpty()) {
-      List<Runnable> tasks = List.copyOf(waitingTasks);
-      waitingTasks.clear();
-      tasks.forEach(Runnable::run);
+    if (wasMissing) {
+      runReadyTasks();
     }
+  }
+
+  private void runReadyTasks() {
+    if (holdsDropRule()) {
+      runTasks(dropRuleTasks);
+    }
+    if (missingEntries.isEmpty()) {
+      runTasks(waitingTasks);
+    }
+  }
+
+  private static void runTasks(Set<Runnable> tasks) {
+    List<Runnable> readyTasks = List.copyOf(tasks);
+    tasks.clear();
+    readyTasks.forEach(Runnable::run);
+  }
+
+  private boolean holdsDropRule() {
+    return !missingEntries.contains(dropEntry)
+        || retainedEntries.stream().anyMatch(FixedEntry::hasInstalledRule);
+  }
+
+  /**
+   * Returns whether the switch drops unknown labels; if not, runs {@code task} when it does. A path
+   * depends on no other static rule.
+   */
+  boolean awaitDropRule(Runnable task) {
+    boolean holdsDropRule = holdsDropRule();
+    if (!holdsDropRule) {
+      dropRuleTasks.add(task);
+    }
+    return holdsDropRule;
   }
 
   /** Returns whether the switch holds all rules; if not, runs {@code task} when it does. */
@@ -89,5 +121,6 @@ final class StaticRuleSet {
 
   void cancelWait(Runnable task) {
     waitingTasks.remove(task);
+    dropRuleTasks.remove(task);
   }
 }

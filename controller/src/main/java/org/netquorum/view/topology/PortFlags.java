@@ -23,8 +23,9 @@ public final class PortFlags {
   static final int MISCABLED = 1 << 7;
   private static final int BELOW_LARGEST_MTU = 1 << 8;
   private static final int BELOW_SMALLEST_MTU = 1 << 9;
+  static final int UNPREPARED = 1 << 10;
 
-  static final int BIT_COUNT = 10;
+  static final int BIT_COUNT = 11;
 
   private static final int FAILURE_NUMBER_SHIFT = 4;
   private static final int MAX_FAILURE_NUMBER = 15;
@@ -54,7 +55,8 @@ public final class PortFlags {
     int stateFlags =
         switch (result.state()) {
           case VERIFIED -> 0;
-          case UNPREPARED, PENDING -> UNVERIFIED;
+          case UNPREPARED -> UNVERIFIED | UNPREPARED;
+          case PENDING -> UNVERIFIED;
           case LOST -> SUSPECT;
           case LOST_AFTER_CARRIER_LOSS -> SUSPECT | BLOCKED;
           case MISCABLED -> MISCABLED;

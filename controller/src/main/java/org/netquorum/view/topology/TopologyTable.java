@@ -164,6 +164,13 @@ public final class TopologyTable implements LinkStateTable {
   }
 
   @Override
+  public boolean lacksProbeRules(int directedLink) {
+    int[] current = ends;
+    return directedLink < current.length
+        && (getReportedFlags(current[directedLink]) & PortFlags.UNPREPARED) != 0;
+  }
+
+  @Override
   public int getVerifiedMtuBytes(int directedLink) {
     return PortFlags.getMtuBytes(getReportedLinkFlags(directedLink));
   }

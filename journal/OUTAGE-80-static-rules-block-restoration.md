@@ -1,0 +1,38 @@
+# Missing static rules blocked restorations that needed no entry
+
+**Problem.** After an upgrade with a full table, one link failure left all 7 reservations of a source `DOWN` (switch-test-finds.md). Yet a restoration needs no
+entry at its source: the ingress rule replaces the drop rule of the same key. Two waits formed a cycle with those drop rules:
+
+1. A search used only verified links, and the source had no entry for its probe rules.
+2. No path was confirmed before *all* static rules of its switches. So one refused probe rule, as after a link is added to a full switch, stopped every new path there, also on verified links.
+
+**Invariant.** A restoration waits only for the static rule that keeps it fail-closed, which is an MPLS drop rule.
+
+| Option (compared by reasoning) | Result |
+|---|---|
+| Delete drop rules to make room | Gives the packets of `DOWN` reservations to foreign rules or wider matches |
+| Delete them only while no other rule could match | A foreign rule can arrive at any time, and some reservations still lose their entry |
+| A new probe result "cannot be probed" | The same effect as the chosen option, with a change of the peer protocol |
+| Restore over any unverified link of a switch that refuses rules | Would also use a cable in the milliseconds between its carrier and its probe |
+| Restore over a link whose end has not confirmed its probe rules *and* refuses rules (chosen) | Both facts are in the view already. Such a link ranks like a damped one, and is searched only if no verified path exists |
+
+A path now waits for the desired MPLS drop rule, or for the retained one of an earlier release. The handoff rule serves other writers, and probe rules gate links through their verification.
+
+**Result** on Open vSwitch, after an upgrade from 0.3.0 with exactly full tables and one link failure; single runs on an overloaded machine:
+
+| Full switches | Before | After |
+|---|---|---|
+| Source | Not run | 7 of 7 deliver again within 0.3 s |
+| Source, transit and destination | 0 of 7 | 3 of 7 within 1.1 s; the others stay `COMMITTED`, since 4 static rules took their entries at the destination |
+
+**The price.** Such a restoration trusts the inventory, as release 0.3.0 did, and as the installed paths on that link do. If the cable is swapped, the far switch drops the packets, since new paths have distinct labels,
+but the reservation shows `INSTALLED`, with the fault `RULES_REFUSED`. New reservations never use such a link.
+
+**What remains.** At a transit switch or a destination, a `DOWN` reservation holds no rule, so the static rules take the freed entries, and the table is then too small for all that it held.
+Probe rules could yield to booked rules, but that needs a reconciler that deletes a desired rule. It was not built, and the README keeps the row for this case.
+
+## A learned limit and the sentinels
+
+A transit switch with a learned limit and one or two free entries takes no path. That is intended. The learned limit counts what the switch held, while the booking also counts
+the discovery rule and 9 sentinels: 2 entries more than a quiet Open vSwitch holds, and 10 more than any other switch. Admission does not know the kind of a switch,
+and a sentinel without an entry makes every confirmation there take 3 s. The loss is constant, and `flow_cache_lag_ms` on the switch ends most of it.
