@@ -84,3 +84,15 @@ A swap now detaches the tags as a pop does, and both tests pass. The upgrade the
 - A foreign rule above the drop rule can forward unknown labels, and one that pushes a label onto a link can inject packets. Neither can be prevented without deleting the rule; the first is reported.
 - A foreign rule that uses a meter of the range is protected only once it is listed, up to 5 s after it was added. A release in that time deletes it.
 - `handoff_table` is a setting of each controller, not replicated state. Controllers that disagree move the handoff rule at each takeover.
+
+## The rule count of a meter is read again
+
+Protecting a meter only once its foreign rule was listed left 5 s in which a release destroyed that rule, and a resize changed its rate. Release 0.3.0 had a window of one round trip, so this was a regression, and two tests had been adapted to it.
+
+| Option | Result |
+|---|---|
+| Count only before a deletion | Free for users, since no reply waits for a deletion. A resize would still change another writer's rate |
+| Count, and list the tables again if the count is too high | Loops without a delay on a switch whose count is wrong, and that switch completes no resize |
+| **Count before each change; a count that is too high adds a reference to the meter** | Chosen. The reservation gets a new meter by the existing rule for shared meters, and the next audit lists the tables, so a wrong count costs a meter for 5 s |
+
+The command stays in flight across both batches, so the reconciler's accounting of entries is unchanged. A resize costs one more round trip to the switch.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
@@ -60,10 +61,28 @@ class MeterOwnershipTest {
     assertEquals(Map.of(), fixture.getController(1).conditions);
   }
 
-  @Test
-  void resizeLeavesASharedMeterToTheForeignRule() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 900})
+  void releaseKeepsTheMeterOfAForeignRuleThatIsNotListedYet(int delayMillis) {
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(delayMillis);
     source.foreignMeterIds.add(101);
+    fixture.events.runFor(500);
+    fixture.reserve(null, 5, 0, 1);
+    fixture.events.runFor(1000);
+    assertEquals(Map.of(101, 100_000L, 102, 5000L), source.meterRates);
+    source.foreignMeterIds.clear();
     awaitAudit();
+    assertEquals(Map.of(102, 5000L), source.meterRates);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resizeLeavesASharedMeterToTheForeignRule(boolean isListed) {
+    source.foreignMeterIds.add(101);
+    if (isListed) {
+      awaitAudit();
+    }
     fixture.resize(slot, 20);
     fixture.events.runFor(50);
     assertTrue(fixture.records.get(slot).isConfirmed());

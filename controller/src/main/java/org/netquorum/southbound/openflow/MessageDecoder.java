@@ -175,6 +175,11 @@ public final class MessageDecoder {
       case MULTIPART_AGGREGATE -> new SwitchMessage.RuleCount(body.skipBytes(16).readUnsignedInt());
       case WireFormat.MULTIPART_GROUP_STATS -> readBucketCount(body);
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
+      case WireFormat.MULTIPART_METER_STATS -> {
+        int ruleCount = body.isReadable() ? body.skipBytes(12).readInt() : 0;
+        yield new SwitchMessage.MeterRuleCount(
+            ruleCount == UNSUPPORTED_COUNTER ? 0 : Integer.toUnsignedLong(ruleCount));
+      }
       case MULTIPART_PORT_STATS -> readPortStatistics(body, last);
       case MULTIPART_PORT_DESC -> {
         List<Port> ports = new ArrayList<>();

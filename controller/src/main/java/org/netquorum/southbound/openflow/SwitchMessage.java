@@ -138,6 +138,9 @@ public sealed interface SwitchMessage {
   /** The number of rules that a count request selected. */
   record RuleCount(long count) implements SwitchMessage {}
 
+  /** The number of rules that use a meter; 0 if it is absent, or the switch does not count. */
+  record MeterRuleCount(long count) implements SwitchMessage {}
+
   /** A rule with our cookie was removed. */
   record RuleRemoved(FlowKey key, long cookie, Reason reason) implements SwitchMessage {
     /** In the order of {@code ofp_flow_removed_reason}. */

@@ -18,6 +18,8 @@ import org.netquorum.southbound.session.SwitchSession;
  * <p>A barrier reply means processed, not succeeded: a command has succeeded if no error with its
  * xid came before the reply.
  *
+ * <p>A change of a meter takes two batches: the first only inspects the meter.
+ *
  * <p>Each timeout of a barrier sends another one. A reply that overtakes an earlier barrier shows
  * that the switch lost messages, so its tables are read again. The second timeout reports the
  * switch, which makes paths avoid it, and the sixth closes the connection.
@@ -35,14 +37,22 @@ public final class CommandWriter {
     /** See {@link TableOccupancy#onSent}. */
     final boolean isAwaited;
 
-    private final int xid;
+    private int xid;
+    private boolean isInspection;
+
+    /** The command was not sent, because an unlisted rule uses its meter. */
+    boolean isWithheld;
+
     @Nullable ErrorReply error;
 
-    private SentCommand(int xid, TableEntry entry, TableChange change, boolean isAwaited) {
-      this.xid = xid;
+    private SentCommand(TableEntry entry, TableChange change, boolean isAwaited) {
       this.entry = entry;
       this.change = change;
       this.isAwaited = isAwaited;
+    }
+
+    boolean hasSucceeded() {
+      return error == null && !isWithheld;
     }
   }
 
@@ -54,6 +64,7 @@ public final class CommandWriter {
   private final SwitchSession session;
   private final SwitchMonitor monitor;
   private final Runnable rereadTables;
+  private final MeterInspector inspector;
   private final CommandWindow window = new CommandWindow();
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private List<SentCommand> openBatch = new ArrayList<>();
@@ -75,6 +86,7 @@ public final class CommandWriter {
     this.session = session;
     this.monitor = monitor;
     this.rereadTables = rereadTables;
+    inspector = new MeterInspector(session);
   }
 
   /** Returns the number of unanswered commands, including those of the open batch. */
@@ -98,8 +110,39 @@ public final class CommandWriter {
 
   /** Adds the command of {@code change} to the open batch. */
   void send(TableEntry entry, TableChange change, boolean isAwaited) {
-    openBatch.add(new SentCommand(session.send(change.command()), entry, change, isAwaited));
+    SentCommand sent = new SentCommand(entry, change, isAwaited);
+    sent.isInspection = MeterInspector.getChangedMeterId(change.command()) != 0;
+    addToBatch(sent);
+  }
+
+  private void addToBatch(SentCommand sent) {
+    ControllerMessage.Command command = sent.change.command();
+    sent.xid = sent.isInspection ? inspector.startInspection(command) : session.send(command);
+    openBatch.add(sent);
     inFlightCount++;
+  }
+
+  /** Runs {@code task} once the commands of the inspections in flight have been sent. */
+  void runAfterInspections(Runnable task) {
+    session.sendRequest(ControllerMessage.Request.BARRIER, _ -> scheduler.execute(task));
+  }
+
+  public void onMeterRuleCount(int xid, long ruleCount) {
+    inspector.onRuleCount(xid, ruleCount);
+  }
+
+  /** Returns whether {@code sent} has moved on to the open batch. */
+  private boolean continueAfterInspection(SentCommand sent) {
+    if (!sent.isInspection) {
+      return false;
+    }
+    sent.isInspection = false;
+    sent.error = null;
+    sent.isWithheld = !inspector.finishInspection(sent.xid, sent.change.command());
+    if (!sent.isWithheld) {
+      addToBatch(sent);
+    }
+    return !sent.isWithheld;
   }
 
   void endBatch(boolean hasBacklog) {
@@ -166,6 +209,7 @@ public final class CommandWriter {
     window.recordBatch(
         batch.commands().size(), scheduler.getNanos() - batch.sentNanos(), batch.hadBacklog());
     monitor.onProbeAnswered(batch.sentNanos());
+    batch.commands().removeIf(this::continueAfterInspection);
     return batch;
   }
 }

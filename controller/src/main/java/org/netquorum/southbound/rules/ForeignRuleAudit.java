@@ -68,7 +68,8 @@ public final class ForeignRuleAudit {
 
   /** Returns whether the meters must be divided between the writers again. */
   boolean hasMeterUseChanged() {
-    return !report.meterIds().equals(attachedMeterIds);
+    return !report.meterIds().equals(attachedMeterIds)
+        || owned.getRules().getMeters().hasUnlistedRule();
   }
 
   /** Returns the number of foreign rules at the last count or listing. */

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.rules.TableEntry.Deletion;
@@ -60,6 +61,7 @@ final class MeterTable {
   private final BitSet usedIds = new BitSet(0);
 
   private int heldCount;
+  private boolean hasUnlistedRule;
 
   MeterTable(RuleTable table) {
     this.table = table;
@@ -81,6 +83,19 @@ final class MeterTable {
     if (meterId != 0) {
       getMeter(meterId).referenceCount++;
     }
+  }
+
+  /** Leaves the meter of {@code command} to a rule that the last listing did not show. */
+  void addUnlistedRule(ControllerMessage.Command command) {
+    Meter meter = getMeter(MeterInspector.getChangedMeterId(command));
+    meter.referenceCount++;
+    meter.deletion = Deletion.NONE;
+    hasUnlistedRule = true;
+  }
+
+  /** Returns whether the references are known only after another listing. */
+  boolean hasUnlistedRule() {
+    return hasUnlistedRule;
   }
 
   /** Another writer can put one meter into several of our rules. */

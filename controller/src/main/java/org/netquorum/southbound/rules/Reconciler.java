@@ -195,7 +195,12 @@ public final class Reconciler {
     if (afterDeletionsTask != null
         && nowNanos - awaitedDueNanos >= 0
         && !hasDeletionDue(awaitedDueNanos)) {
-      scheduler.execute(afterDeletionsTask);
+      Runnable task = afterDeletionsTask;
+      writer.runAfterInspections(() -> {
+        if (isOpen) {
+          task.run();
+        }
+      });
       afterDeletionsTask = null;
     }
   }
@@ -313,17 +318,21 @@ public final class Reconciler {
     }
     // In this order, a refusal sees the most entries that the switch can have held at the time.
     for (SentCommand sent : batch.commands()) {
-      if (sent.error == null && sent.change.entryDelta() > 0) {
+      if (sent.hasSucceeded() && sent.change.entryDelta() > 0) {
         finishCommand(sent);
       }
     }
     for (SentCommand sent : batch.commands()) {
       if (sent.error != null) {
         handleRefusal(sent, sent.error);
+      } else if (sent.isWithheld) {
+        getOccupancy(sent.change.getKind()).onAnswered(sent);
+        owned.getRules().getMeters().addUnlistedRule(sent.change.command());
+        sent.entry.attemptedSteps = 0;
       }
     }
     for (SentCommand sent : batch.commands()) {
-      if (sent.error == null && sent.change.entryDelta() <= 0) {
+      if (sent.hasSucceeded() && sent.change.entryDelta() <= 0) {
         finishCommand(sent);
       }
     }
@@ -333,7 +342,7 @@ public final class Reconciler {
     }
     retryIntoFreeEntries(rules);
     retryIntoFreeEntries(meters);
-    if (!batch.hadBacklog()) {
+    if (!batch.hadBacklog() && !writer.hasOpenBatch()) {
       markDifferenceWritten();
     }
     scheduleFlush();

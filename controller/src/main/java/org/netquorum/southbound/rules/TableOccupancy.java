@@ -85,7 +85,7 @@ final class TableOccupancy {
 
   void onAnswered(SentCommand sent) {
     countInFlight(sent.change, sent.isAwaited, -1);
-    if (sent.error == null) {
+    if (sent.hasSucceeded()) {
       installedCount += sent.change.entryDelta();
       freedCount += sent.change.entryDelta() < 0 ? 1 : 0;
       if (sent.change.entryDelta() > 0) {

@@ -256,6 +256,8 @@ final class MasterSession {
           ruleAudit.onCountChanged();
         }
       }
+      case SwitchMessage.MeterRuleCount reply when writer != null ->
+          writer.onMeterRuleCount(xid, reply.count());
       case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed);
       case ErrorReply error -> onError(xid, error);
       default -> {}

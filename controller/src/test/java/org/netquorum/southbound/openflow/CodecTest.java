@@ -628,6 +628,21 @@ class CodecTest {
   }
 
   @Test
+  void rulesOfAMeterAreCountedByItsStatistics() throws Exception {
+    assertEquals(
+        FACTORY.buildMeterStatsRequest().setXid(5).setMeterId(7).build(),
+        encode(new ControllerMessage.CountMeterRules(7)));
+    assertEquals(
+        new SwitchMessage.MeterRuleCount(0), decode(FACTORY.buildMeterStatsReply().build()));
+    for (long flowCount : new long[] {2, 0xffffffffL}) {
+      var statistics = FACTORY.buildMeterStats().setMeterId(7).setFlowCount(flowCount).build();
+      assertEquals(
+          new SwitchMessage.MeterRuleCount(flowCount == 2 ? 2 : 0),
+          decode(FACTORY.buildMeterStatsReply().setEntries(List.of(statistics)).build()));
+    }
+  }
+
+  @Test
   void markerIsTheBucketCountOfOneGroup() throws Exception {
     var bucket = FACTORY.buildBucket().setWatchPort(OFPort.ANY).setWatchGroup(OFGroup.ANY).build();
     OFGroup group = OFGroup.of(0x4e514944);
