@@ -751,11 +751,20 @@ abstract class DatapathContract {
   /** Waits until each controller lists a problem that names the switch and {@code keyword}. */
   private void waitUntilReported(String switchId, String keyword) throws Exception {
     for (URI url : apiUrls) {
-      waitUntil(
-          () -> client.withController(url).getStatus().getProblemsList(),
-          problems ->
-              problems.stream()
-                  .anyMatch(text -> text.contains(switchId) && text.contains(keyword)));
+      try {
+        waitUntil(
+            () -> client.withController(url).getStatus().getProblemsList(),
+            problems ->
+                problems.stream()
+                    .anyMatch(text -> text.contains(switchId) && text.contains(keyword)));
+      } catch (AssertionError timeout) {
+        String tables =
+            testbed.runScript(
+                switchId,
+                "ovs-vsctl list flow_table; ovs-ofctl -O OpenFlow13 dump-flows " + switchId);
+        throw new AssertionError(
+            "%s does not report %s:%n%s".formatted(url, switchId, tables), timeout);
+      }
     }
   }
 

@@ -84,7 +84,7 @@ final class Testbed implements AutoCloseable {
             .start();
   }
 
-  /** Runs a bash script in a namespace, which is created on first use, and returns its output. */
+  /** Runs a bash script in a namespace, which is created on first use, and returns its stdout. */
   String runScript(String namespace, String script) {
     return callMethod("run_script", namespace, script).asText();
   }
