@@ -2,8 +2,8 @@ package org.netquorum.model;
 
 /** The flow table in which the rules of other writers start. */
 public record HandoffTable(int number) {
-  /** Leaves one private table above table 0. */
-  public static final int MIN_NUMBER = 2;
+  /** Leaves three private tables above table 0. */
+  public static final int MIN_NUMBER = 4;
 
   /** The last table of Open vSwitch. */
   public static final int MAX_NUMBER = 253;

@@ -24,6 +24,9 @@ public sealed interface Action {
 
   record GotoTable(int tableId) implements Action {}
 
+  /** Nicira's {@code resubmit(,tableId)}. */
+  record Resubmit(int tableId) implements Action {}
+
   /** The actions without an argument. */
   enum Simple implements Action {
     PUSH_MPLS,
@@ -35,6 +38,18 @@ public sealed interface Action {
     /** Nicira's {@code pop:vlan_tci}. */
     RESTORE_VLAN_TCI,
     /** Nicira's {@code clone(decap())}, which only commits the pending header changes. */
-    COMMIT_CHANGES
+    COMMIT_CHANGES,
+    /** Nicira's {@code encap(mpls)}. */
+    ENCAP_MPLS,
+    /** Nicira's {@code encap(ethernet)}. */
+    ENCAP_ETHERNET,
+    /** Nicira's {@code decap()}, on an Ethernet frame. */
+    DECAP_HEADER,
+    /** Nicira's {@code decap(packet_type(ns=0,type=0))}, on a last label. */
+    DECAP_TO_ETHERNET,
+    /** Nicira's {@code output:metadata[0..15]}. */
+    OUTPUT_TO_METADATA,
+    /** Nicira's {@code exit}. */
+    EXIT
   }
 }

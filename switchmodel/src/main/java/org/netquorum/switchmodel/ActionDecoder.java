@@ -25,6 +25,11 @@ final class ActionDecoder {
   private static final int ACTION_SET_FIELD = 25;
   private static final int ACTION_EXPERIMENTER = 0xffff;
   private static final int FIELD_HEADER_VLAN_TCI = 0x0802;
+  private static final long SHORT_NICIRA_HEADER = 0xffff_0010_0000_2320L;
+
+  /** The subtype of {@code resubmit}, and the port IN_PORT. */
+  private static final int RESUBMIT_HEADER = 0x000e_fff8;
+
   private static final int MAX_LENGTH = 1024;
 
   /** The order in which instructions execute, whatever their order in the message. */
@@ -55,7 +60,13 @@ final class ActionDecoder {
     new NiciraAction(
         "ffff0018000023200007000f000000020000000000000000", new Action.SetField(Field.IN_PORT, 0)),
     new NiciraAction(
-        "ffff002000002320002a000000000000ffff001000002320002f00000000fffe", Simple.COMMIT_CHANGES)
+        "ffff002000002320002a000000000000ffff001000002320002f00000000fffe", Simple.COMMIT_CHANGES),
+    new NiciraAction("ffff001000002320002e000000018847", Simple.ENCAP_MPLS),
+    new NiciraAction("ffff001000002320002e000000000000", Simple.ENCAP_ETHERNET),
+    new NiciraAction("ffff001000002320002f00000000fffe", Simple.DECAP_HEADER),
+    new NiciraAction("ffff001000002320002f000000000000", Simple.DECAP_TO_ETHERNET),
+    new NiciraAction("ffff001800002320000f000f80000408ffff000000000000", Simple.OUTPUT_TO_METADATA),
+    new NiciraAction("ffff0010000023200011000000000000", Simple.EXIT)
   };
 
   private final ByteBuf input;
@@ -65,6 +76,7 @@ final class ActionDecoder {
   // What is known of the packet at the current action.
   private int etherType;
   private boolean isTagged;
+  private boolean isDecapsulated;
 
   ActionDecoder(ByteBuf input, FlowMatch match, boolean isOpenVSwitch) {
     this.input = input;
@@ -128,12 +140,7 @@ final class ActionDecoder {
     }
     if (type == ACTION_EXPERIMENTER) {
       ErrorCode.BAD_ACTION_EXPERIMENTER.require(isOpenVSwitch);
-      for (NiciraAction known : NICIRA_ACTIONS) {
-        if (known.isEncodedAt(input, offset)) {
-          return known.action();
-        }
-      }
-      throw new ErrorCode.RejectedException(ErrorCode.BAD_ACTION_EXPERIMENTER_TYPE);
+      return decodeNiciraAction(offset);
     }
     ErrorCode.BAD_ACTION_LENGTH.require(length == (type == ACTION_OUTPUT ? 16 : 8));
     int argument = input.getInt(offset + 4);
@@ -171,6 +178,29 @@ final class ActionDecoder {
       case ACTION_GROUP -> new Action.ApplyGroup(argument);
       default -> throw new ErrorCode.RejectedException(ErrorCode.BAD_ACTION_TYPE);
     };
+  }
+
+  private Action decodeNiciraAction(int offset) {
+    for (NiciraAction known : NICIRA_ACTIONS) {
+      if (known.isEncodedAt(input, offset)) {
+        checkPacketType(known.action());
+        return known.action();
+      }
+    }
+    ErrorCode.BAD_ACTION_EXPERIMENTER_TYPE.require(
+        input.getLong(offset) == SHORT_NICIRA_HEADER
+            && input.getInt(offset + 8) == RESUBMIT_HEADER);
+    return new Action.Resubmit(input.getUnsignedByte(offset + 12));
+  }
+
+  private void checkPacketType(Action action) {
+    if (action == Simple.ENCAP_MPLS) {
+      etherType = OpenFlow.ETHER_TYPE_MPLS;
+    } else if (action == Simple.DECAP_HEADER) {
+      isDecapsulated = true;
+    } else if (action == Simple.RESTORE_VLAN_TCI) {
+      ErrorCode.MATCH_INCONSISTENT.require(!isDecapsulated);
+    }
   }
 
   private Action decodeSetField(int offset, int length) {

@@ -5,10 +5,12 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An Ethernet frame with at most one VLAN tag, which precedes its MPLS labels, and the pipeline
- * fields of the switch that holds it. A new packet is untagged IPv4 on LOCAL.
+ * An Ethernet frame with at most two VLAN tags, which precede its MPLS labels, and the pipeline
+ * fields of the switch that holds it. The labels may carry another frame. A new packet is untagged
+ * IPv4 on LOCAL.
  */
 public final class Packet {
   private static final int BOTTOM_OF_STACK = 0x100;
@@ -19,6 +21,12 @@ public final class Packet {
 
   /** 0 without a tag, otherwise the tag with {@link OpenFlow#VLAN_PRESENT} in place of DEI. */
   int vlanTci;
+
+  /** The second tag, in the same form. It is hidden, but kept, while the first is 0. */
+  private int innerVlanTci;
+
+  /** The frame behind the labels, unless it is in {@link #payload}. Copies share it. */
+  private @Nullable Packet innerFrame;
 
   private int inPort = OpenFlow.PORT_LOCAL;
   private int hopCount;
@@ -47,6 +55,10 @@ public final class Packet {
       packet.vlanTci = frame.readUnsignedShort() | OpenFlow.VLAN_PRESENT;
       type = frame.readUnsignedShort();
     }
+    if (type == OpenFlow.ETHER_TYPE_VLAN && frame.isReadable(4)) {
+      packet.innerVlanTci = frame.readUnsignedShort() | OpenFlow.VLAN_PRESENT;
+      type = frame.readUnsignedShort();
+    }
     while (type == OpenFlow.ETHER_TYPE_MPLS) {
       ErrorCode.BAD_PACKET.require(frame.isReadable(4));
       int[] labels = new int[packet.labels.length + 1];
@@ -73,16 +85,22 @@ public final class Packet {
     if (isTagged()) {
       frame.writeShort(OpenFlow.ETHER_TYPE_VLAN).writeShort(vlanTci & ~OpenFlow.VLAN_PRESENT);
     }
+    if (hasSecondTag()) {
+      frame.writeShort(OpenFlow.ETHER_TYPE_VLAN).writeShort(innerVlanTci & ~OpenFlow.VLAN_PRESENT);
+    }
     frame.writeShort((int) getField(Field.ETHER_TYPE));
     for (int index = labels.length - 1; index >= 0; index--) {
       frame.writeInt(labels[index]);
     }
-    return ByteBufUtil.getBytes(frame.writeBytes(payload));
+    return ByteBufUtil.getBytes(
+        frame.writeBytes(innerFrame == null ? payload : innerFrame.encodeFrame()));
   }
 
   public Packet copy() {
     Packet copy = new Packet();
     copy.vlanTci = vlanTci;
+    copy.innerVlanTci = innerVlanTci;
+    copy.innerFrame = innerFrame;
     copy.inPort = inPort;
     copy.hopCount = hopCount;
     copy.metadata = metadata;
@@ -119,9 +137,57 @@ public final class Packet {
     return inPort;
   }
 
-  /** Returns the bytes that count against an MTU: all behind the Ethernet header and VLAN tag. */
+  /** Returns the bytes that count against an MTU: all behind the Ethernet header and first tag. */
   public int getPayloadLength() {
-    return 4 * labels.length + payload.length;
+    return (hasSecondTag() ? 4 : 0)
+        + 4 * labels.length
+        + (innerFrame == null
+            ? payload.length
+            : (innerFrame.isTagged() ? 18 : 14) + innerFrame.getPayloadLength());
+  }
+
+  /** Adds a first tag. As in Open vSwitch, a frame that has two tags loses the inner one. */
+  public Packet pushTag(int vlanId) {
+    innerVlanTci = vlanTci;
+    vlanTci = OpenFlow.VLAN_PRESENT | vlanId;
+    return this;
+  }
+
+  /** Returns the frame that an encapsulation has put behind the labels, or null. */
+  public @Nullable Packet getInnerFrame() {
+    return innerFrame == null ? null : innerFrame.copy();
+  }
+
+  /** Returns an untagged packet with label 0, which carries this frame. */
+  public Packet encapsulateFrame() {
+    Packet outer = copyPipelineFields(new Packet());
+    outer.innerFrame = copy();
+    return outer.pushLabel(0);
+  }
+
+  /** Returns the frame behind the only label, or null if the packet has no such form. */
+  @Nullable Packet decapsulateFrame() {
+    if (labels.length != 1 || (innerFrame == null && payload.length < 14)) {
+      return null;
+    }
+    return copyPipelineFields(
+        innerFrame == null ? parseFrame(Unpooled.wrappedBuffer(payload)) : innerFrame.copy());
+  }
+
+  private Packet copyPipelineFields(Packet target) {
+    target.inPort = inPort;
+    target.hopCount = hopCount;
+    target.metadata = metadata;
+    return target;
+  }
+
+  void popTag() {
+    vlanTci = isTagged() ? innerVlanTci : 0;
+    innerVlanTci = 0;
+  }
+
+  private boolean hasSecondTag() {
+    return isTagged() && innerVlanTci != 0;
   }
 
   /** Returns the VLAN id, or 0 without a tag. */
@@ -203,7 +269,9 @@ public final class Packet {
 
   /** Returns false if the packet has no label, or {@code etherType} misnames what follows it. */
   boolean popLabel(int etherType) {
-    if (labels.length == 0 || (labels.length > 1) != (etherType == OpenFlow.ETHER_TYPE_MPLS)) {
+    if (labels.length == 0
+        || (labels.length > 1) != (etherType == OpenFlow.ETHER_TYPE_MPLS)
+        || (labels.length == 1 && innerFrame != null)) {
       return false;
     }
     labels = Arrays.copyOf(labels, labels.length - 1);

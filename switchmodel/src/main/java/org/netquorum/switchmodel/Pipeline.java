@@ -19,6 +19,12 @@ final class Pipeline {
   /** Open vSwitch drops a packet that would get more labels. */
   private static final int MAX_LABEL_COUNT = 3;
 
+  /** Ends a loop of resubmits. */
+  private static final int MAX_RULE_COUNT = 64;
+
+  /** The first 16-bit port number, such as that of LOCAL, that stands for a 32-bit one. */
+  private static final int FIRST_RESERVED_PORT = 0xff00;
+
   private final SwitchModel model;
   private final Lookup lookup;
   private final List<FlowRule> rules = new ArrayList<>(3);
@@ -28,6 +34,7 @@ final class Pipeline {
   private @Nullable Meter meter;
   private @Nullable DropReason dropReason;
   private int queueId;
+  private boolean hasEthernetHeader = true;
   private boolean hasCommittedTag;
   private int pendingLabelCountChange;
 
@@ -87,17 +94,50 @@ final class Pipeline {
         requireValidHeader(packet.getTtl() > 1);
         packet.setTtl(Math.max(0, packet.getTtl() - 1));
       }
-      case Simple.PUSH_VLAN -> {
-        requireValidHeader(!packet.isTagged());
-        packet.vlanTci = OpenFlow.VLAN_PRESENT;
-      }
-      case Simple.POP_VLAN -> packet.vlanTci = 0;
+      case Simple.PUSH_VLAN -> packet.pushTag(0);
+      case Simple.POP_VLAN -> packet.popTag();
       case Simple.SAVE_VLAN_TCI -> savedTags.push(packet.vlanTci);
       case Simple.RESTORE_VLAN_TCI -> {
         requireValidHeader(!savedTags.isEmpty());
         packet.vlanTci = savedTags.isEmpty() ? 0 : savedTags.popInt();
       }
       case Simple.COMMIT_CHANGES -> commitChanges();
+      case Action.Resubmit(int tableId) -> resubmitPacket(tableId);
+      case Simple.EXIT -> dropReason = DropReason.NO_OUTPUT;
+      case Simple.OUTPUT_TO_METADATA -> {
+        int port = (char) packet.getField(Field.METADATA);
+        addOutput(port >= FIRST_RESERVED_PORT ? port | 0xffff_0000 : port, 0);
+      }
+      case Simple.ENCAP_MPLS -> {
+        commitChanges();
+        packet = packet.encapsulateFrame();
+        hasEthernetHeader = false;
+      }
+      case Simple.ENCAP_ETHERNET -> {
+        requireValidHeader(!hasEthernetHeader);
+        hasEthernetHeader = true;
+      }
+      case Simple.DECAP_HEADER -> {
+        commitChanges();
+        requireValidHeader(hasEthernetHeader && !packet.isTagged());
+        hasEthernetHeader = false;
+      }
+      case Simple.DECAP_TO_ETHERNET -> {
+        Packet frame = hasEthernetHeader ? null : packet.decapsulateFrame();
+        requireValidHeader(frame != null);
+        packet = frame == null ? packet : frame;
+        hasEthernetHeader = true;
+        hasCommittedTag = packet.isTagged();
+      }
+    }
+  }
+
+  private void resubmitPacket(int tableId) {
+    FlowRule rule = model.table.matchPacket(tableId, packet, lookup);
+    if (rules.size() >= MAX_RULE_COUNT) {
+      dropReason = DropReason.NO_OUTPUT;
+    } else if (rule != null) {
+      runRule(rule);
     }
   }
 

@@ -4,6 +4,11 @@ import com.google.protobuf.ByteString;
 
 /** An action of a rule. */
 public sealed interface Action {
+  /** Pushes an 802.1Q tag. */
+  Action PUSH_VLAN = new Opaque(ByteString.fromHex("0011000881000000"));
+
+  Action POP_VLAN = new Opaque(ByteString.fromHex("0012000800000000"));
+
   /** {@code maxLengthBytes} limits the data of a packet-in, and is 0 for any other port. */
   record Output(int port, int maxLengthBytes) implements Action {
     /** The port of arrival, to which a switch sends no packet by its number. */

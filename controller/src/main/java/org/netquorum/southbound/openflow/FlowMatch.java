@@ -29,8 +29,8 @@ public record FlowMatch(
 
   public FlowMatch {
     otherFields =
-        otherFields.isEmpty()
-            ? List.of()
+        otherFields.size() <= 1
+            ? List.copyOf(otherFields)
             : otherFields.stream().sorted(Comparator.comparingInt(MatchField::header)).toList();
   }
 
@@ -57,6 +57,16 @@ public record FlowMatch(
 
   public static FlowMatch ofLabel(int inPort, int label) {
     return new FlowMatch(inPort, label, 0, 0, 0, 0, 0);
+  }
+
+  /** Creates the selector of an Ethernet service; a {@code vlan} of 0 is the whole port. */
+  public static FlowMatch ofEthernet(int inPort, int vlan) {
+    return new FlowMatch(inPort, 0, 0, vlan, 0, 0, 0, 0, List.of());
+  }
+
+  /** This match must be one of MPLS packets. */
+  FlowMatch withLabel(int newLabel) {
+    return new FlowMatch(inPort, ethType, newLabel, vlan, 0, 0, 0, 0, otherFields);
   }
 
   public FlowMatch withInPort(int newInPort) {
@@ -90,9 +100,15 @@ public record FlowMatch(
     return ethType == ETH_TYPE_MPLS;
   }
 
-  /** Returns whether an ingress, transit or egress rule can have this match. */
+  /** Returns whether this is a result of {@link #ofEthernet}. */
+  public boolean isEthernet() {
+    return ethType == 0 && inPort != 0 && otherFields.isEmpty();
+  }
+
+  /** Returns whether an ingress rule or a per-hop rule can have this match. */
   public boolean isReservationMatch() {
-    return otherFields.isEmpty() && (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4);
+    return otherFields.isEmpty()
+        && (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4 || isEthernet());
   }
 
   /**
@@ -100,12 +116,17 @@ public record FlowMatch(
    * packet matches two rules of one priority, for which OpenFlow leaves the choice undefined.
    */
   public int getPriority() {
+    if (isEthernet()) {
+      return Pipeline.ETHERNET_BASE_PRIORITY + (vlan != 0 ? 1 : 0);
+    }
     return isMpls() ? Pipeline.LABEL_PRIORITY : Pipeline.IPV4_BASE_PRIORITY + getMaskRank();
   }
 
   /** Returns the priority that release 0.1.0 gave to this match. */
   public int getLegacyPriority() {
-    return isMpls() ? Pipeline.LABEL_PRIORITY : Pipeline.LEGACY_IPV4_BASE_PRIORITY + getMaskRank();
+    return ethType == ETH_TYPE_IPV4
+        ? Pipeline.LEGACY_IPV4_BASE_PRIORITY + getMaskRank()
+        : getPriority();
   }
 
   private int getMaskRank() {

@@ -3,6 +3,7 @@ package org.netquorum.southbound.openflow;
 import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER;
 import static org.netquorum.southbound.openflow.WireFormat.COOKIE_MARKER_MASK;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -79,6 +80,19 @@ public record FlowRule(
       }
     }
     return 0;
+  }
+
+  /** Returns the labels that the rule sets, top first. */
+  public int[] getLabels() {
+    List<Action> actions = getActions();
+    int[] labels = new int[actions.size()];
+    int labelCount = 0;
+    for (Action action : actions.reversed()) {
+      if (action instanceof Action.SetLabel(int label)) {
+        labels[labelCount++] = label;
+      }
+    }
+    return Arrays.copyOf(labels, labelCount);
   }
 
   /** Returns the port of the last output, by its number if it is the match's port, or 0. */

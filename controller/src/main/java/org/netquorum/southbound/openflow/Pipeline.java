@@ -1,50 +1,47 @@
 package org.netquorum.southbound.openflow;
 
-import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_IPV4;
-import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_MPLS;
-
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.SentinelBudget;
 
 /**
- * The table layout of one switch, and the form of each kind of rule in it.
+ * The table layout of one switch. {@link IngressRules}, {@link TransitRules} and {@link GateRules}
+ * build the rules of paths.
  *
  * <p>netquorum owns table 0 and the private tables, which are the {@value #MAX_PRIVATE_TABLE_COUNT}
  * tables below the handoff table. Other writers start at the handoff table. The priorities of table
  * 0 are:
  *
  * <pre>
- * 65535        kept free for port gates
- * 61000-61999  kept free for Ethernet selectors
+ * 65535        port gates
+ * 61000-61001  Ethernet selectors
  * 60000-60999  link probes
- * 50000        kept free for the entry to the segment tables
- * 40000        transit, egress and binding-label rules
+ * 50000        label stacks from links, to the pop table
+ * 40000        per-hop and binding-label rules
  * 39901-39999  other writers' MPLS entry rules
  * 39900        drops all remaining MPLS
  * 35000-39355  IPv4 ingress rules
  * 0            sends all remaining packets to the handoff table
  * </pre>
  *
- * <p>The first private table holds the sentinels of Open vSwitch. They match a metadata that no
- * packet has in table 0, so that table holds them on a switch without private tables.
+ * <p>The first three private tables are the pop table, the label table and the frame table. The
+ * first also returns probes, and holds the sentinels of Open vSwitch, which match no packet.
  */
 public record Pipeline(Dialect dialect, int handoffTable) {
   public static final int DEFAULT_HANDOFF_TABLE = HandoffTable.DEFAULT.number();
   public static final int MAX_PRIVATE_TABLE_COUNT = 8;
 
-  /** The MPLS drop rule and the handoff rule. */
-  public static final int STATIC_RULE_COUNT = 2;
-
   /** The queue of reserved packets and probes on a link. */
   public static final int RESERVED_QUEUE = 1;
 
+  public static final int GATE_PRIORITY = 65_535;
+  public static final int ETHERNET_BASE_PRIORITY = 61_000;
   public static final int PROBE_PRIORITY = 60_000;
+  public static final int SEGMENT_ENTRY_PRIORITY = 50_000;
   public static final int LABEL_PRIORITY = 40_000;
   public static final int MPLS_ENTRY_PRIORITY = 39_950;
   public static final int MPLS_DROP_PRIORITY = 39_900;
@@ -78,10 +75,6 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   private static final FlowMatch HANDOFF_MATCH =
       FlowMatch.ANY.withField(MatchField.ofMetadata(0, 0x4e51));
 
-  private static final Action PUSH_LABEL = new Action.PushMpls(ETH_TYPE_MPLS);
-  private static final Action POP_LABEL = new Action.PopMpls(ETH_TYPE_IPV4);
-  private static final Action SET_RESERVED_QUEUE = new Action.SetQueue(RESERVED_QUEUE);
-
   /**
    * A switch whose {@code tableCount} excludes {@code handoffTable} hands off to its last table.
    */
@@ -92,6 +85,14 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   public int getFirstPrivateTable() {
     return Math.max(1, handoffTable - MAX_PRIVATE_TABLE_COUNT);
+  }
+
+  int getLabelTable() {
+    return getFirstPrivateTable() + 1;
+  }
+
+  int getFrameTable() {
+    return getFirstPrivateTable() + 2;
   }
 
   public boolean isOwnedTable(int table) {
@@ -133,49 +134,16 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   /** Creates a transit rule, or an egress rule if {@code outLabel} is 0. */
   public FlowRule createHopRule(
       int inPort, int label, long createdRevision, int outLabel, int outPort) {
-    return createPathRule(FlowMatch.ofLabel(inPort, label), createdRevision, 0, outLabel, outPort);
+    return outLabel == 0
+        ? TransitRules.createEgressRule(this, inPort, label, createdRevision, Payload.IPV4, outPort)
+        : TransitRules.createHopRule(this, inPort, label, createdRevision, outLabel, outPort);
   }
 
   /** Creates a rule that meters, and pushes {@code outLabel} or swaps it for a binding label. */
   public FlowRule createIngressRule(
       FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
-    return createPathRule(match, createdRevision, meterId, outLabel, outPort);
-  }
-
-  private FlowRule createPathRule(
-      FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
-    boolean isOpenVSwitch = dialect == Dialect.OPEN_VSWITCH;
-    List<Action> actions = new ArrayList<>();
-    if (isOpenVSwitch && match.inPort() == 0) {
-      actions.add(NiciraActions.CLEAR_IN_PORT);
-    }
-    if (isOpenVSwitch) {
-      // The datapath restores the tags only after the change of the label. A push flushes by
-      // itself.
-      addWithoutTags(match.isMpls() ? NiciraActions.FLUSH_CHANGES : PUSH_LABEL, actions);
-    } else if (!match.isMpls()) {
-      actions.add(PUSH_LABEL);
-    }
-    if (outLabel == 0) {
-      actions.add(POP_LABEL);
-    } else {
-      Collections.addAll(actions, new Action.SetLabel(outLabel), SET_RESERVED_QUEUE);
-    }
-    actions.add(new Action.Output(outPort == match.inPort() ? Action.Output.IN_PORT : outPort));
-    Instruction apply = new Instruction.ApplyActions(actions);
-    return createOwnRule(
-        getKey(match),
-        createdRevision,
-        meterId == 0 ? List.of(apply) : List.of(new Instruction.Meter(meterId), apply));
-  }
-
-  private static void addWithoutTags(Action action, List<Action> actions) {
-    Collections.addAll(
-        actions,
-        NiciraActions.SAVE_TAG,
-        NiciraActions.REMOVE_TAGS,
-        action,
-        NiciraActions.RESTORE_TAG);
+    return IngressRules.createRule(
+        this, match, createdRevision, meterId, new int[] {outLabel}, outPort, /* egressVlan= */ 0);
   }
 
   /**
@@ -183,9 +151,17 @@ public record Pipeline(Dialect dialect, int handoffTable) {
    * of an earlier release or of another dialect, they are replaced by today's.
    */
   public FlowRule convertRule(FlowRule rule) {
+    if (rule.match().isEthernet()) {
+      return rule;
+    }
     FlowRule converted =
-        createPathRule(
-            rule.match(), rule.createdRevision(), rule.meterId(), rule.outLabel(), rule.outPort());
+        createOwnRule(
+            getKey(rule.match()),
+            rule.createdRevision(),
+            LabelActions.createInstructions(
+                rule.meterId(),
+                LabelActions.createActions(
+                    dialect, rule.match(), rule.getLabels(), rule.outPort())));
     return rule.instructions().size() == converted.instructions().size()
             && listPortableActions(rule).equals(listPortableActions(converted))
         ? converted
@@ -194,7 +170,8 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   private static List<Action> listPortableActions(FlowRule rule) {
     return rule.getActions().stream()
-        .filter(action -> !NiciraActions.ALL.contains(action) && !action.equals(SET_RESERVED_QUEUE))
+        .filter(action -> !NiciraActions.LABEL_WORKAROUNDS.contains(action))
+        .filter(action -> !action.equals(LabelActions.SET_RESERVED_QUEUE))
         .toList();
   }
 
@@ -213,7 +190,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   /** Creates a sentinel whose cookie holds {@code revision}, with an idle timeout if it expires. */
   public FlowRule createSentinelRule(int index, long revision, boolean expires) {
     return new FlowRule(
-        getSentinelTable(),
+        getFirstPrivateTable(),
         SENTINEL_PRIORITY,
         SENTINEL_MATCHES.get(index),
         FlowRule.createCookie(revision),
@@ -225,13 +202,9 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   /** Returns the index of the sentinel with {@code key}, or -1. */
   public int findSentinelIndex(FlowKey key) {
-    return key.table() == getSentinelTable() && key.priority() == SENTINEL_PRIORITY
+    return key.table() == getFirstPrivateTable() && key.priority() == SENTINEL_PRIORITY
         ? SENTINEL_INDEXES.getOrDefault(key.match(), -1)
         : -1;
-  }
-
-  private int getSentinelTable() {
-    return isOwnedTable(getFirstPrivateTable()) ? getFirstPrivateTable() : 0;
   }
 
   /** Creates the rule that sends every packet that no other rule takes to the handoff table. */

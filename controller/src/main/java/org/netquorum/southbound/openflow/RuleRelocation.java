@@ -43,9 +43,7 @@ public final class RuleRelocation {
       return copy;
     }
     List<Action> actions = new ArrayList<>(rule.getActions());
-    actions.add(
-        new Action.Opaque(
-            ByteString.fromHex("ffff001000002320000efff8%02x000000".formatted(nextTable))));
+    actions.add(NiciraActions.createResubmit(nextTable));
     Instruction apply = new Instruction.ApplyActions(actions);
     return copy.withInstructions(
         rule.meterId() == 0
