@@ -3,6 +3,7 @@ package org.netquorum.operations;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
+import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
@@ -37,6 +39,9 @@ final class WriteLoad implements AutoCloseable {
   /** The acknowledged bandwidth of each id, and that of a later write with an unknown outcome. */
   private final Map<String, List<Long>> allowedBandwidths = new ConcurrentHashMap<>();
 
+  /** The number of failures since the last acknowledgement, by reason and message. */
+  private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
+
   private final List<CompletableFuture<Void>> writers = new ArrayList<>();
   private volatile boolean closed;
 
@@ -50,12 +55,31 @@ final class WriteLoad implements AutoCloseable {
   /** Waits until more writes are acknowledged. */
   void waitForWrites() throws Exception {
     int expectedCount = acknowledgedCount.get() + 10 * WRITER_COUNT;
-    waitUntil(
-        () -> {
-          writers.forEach(writer -> writer.getNow(null));
-          return acknowledgedCount.get();
-        },
-        count -> count >= expectedCount);
+    try {
+      waitUntil(
+          () -> {
+            writers.forEach(writer -> writer.getNow(null));
+            return acknowledgedCount.get();
+          },
+          count -> count >= expectedCount);
+    } catch (AssertionError timeout) {
+      throw new AssertionError(
+          "%d of %d writes were acknowledged; later failures: %s; status: %s"
+              .formatted(acknowledgedCount.get(), expectedCount, failureCounts, describeStatus()),
+          timeout);
+    }
+  }
+
+  /** Returns one line, with the problems first, since a test log may truncate it. */
+  private String describeStatus() {
+    try {
+      ClusterStatus status = client.getStatus();
+      return status.getProblemsList()
+          + " "
+          + TextFormat.printer().emittingSingleLine(true).printToString(status);
+    } catch (NetquorumException failure) {
+      return failure.getReason() + ": " + failure.getMessage();
+    }
   }
 
   /** Stops the load, checks every id in a list from {@code reader}, and returns that list. */
@@ -101,6 +125,10 @@ final class WriteLoad implements AutoCloseable {
               id, 2, RELEASED, () -> client.release(ReleaseRequest.newBuilder().setId(id).build()));
         }
       } catch (NetquorumException failure) {
+        failureCounts.merge(
+            failure.getReason() + ": " + String.valueOf(failure.getMessage()).replace(id, "ID"),
+            1,
+            Integer::sum);
         assertTrue(
             TRANSIENT_REASONS.contains(failure.getReason()),
             id + ": " + failure.getReason() + ": " + failure.getMessage());
@@ -114,6 +142,7 @@ final class WriteLoad implements AutoCloseable {
       write.run();
       allowedBandwidths.put(id, List.of(bandwidthAfter));
       acknowledgedCount.incrementAndGet();
+      failureCounts.clear();
     } catch (NetquorumException failure) {
       allowedBandwidths.put(
           id,

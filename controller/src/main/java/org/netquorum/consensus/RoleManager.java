@@ -19,6 +19,7 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.VoteReply;
 import org.netquorum.consensus.wire.VoteRequest;
 import org.netquorum.model.Member;
+import org.netquorum.quorum.QuorumRules;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,15 @@ public final class RoleManager implements Role.Transitions {
 
   public Role getRole() {
     return role;
+  }
+
+  /** Returns whether the leader has found a majority confirmed, which can elect its successors. */
+  public boolean hasConfirmedMajority() {
+    return replica
+        .configurations()
+        .getNewest()
+        .voters()
+        .hasCount(role.getConfirmedIds()::get, QuorumRules::getMajority);
   }
 
   /** Handles a message that belongs to a term; {@code encoded} is its serialized form. */
@@ -136,7 +146,6 @@ public final class RoleManager implements Role.Transitions {
     long term = replica.log().getCurrentTerm();
     if (newRole.getLeaderId() != 0 && term != announcedTerm) {
       announcedTerm = term;
-      replica.confirmation().endDiskAcceptance();
       LOGGER.info("{} leads term {}", Member.formatId(newRole.getLeaderId()), term);
       replica.scheduler().execute(leaderListener);
       replica.scheduler().execute(router::updateTarget);

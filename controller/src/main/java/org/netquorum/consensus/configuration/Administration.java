@@ -58,6 +58,10 @@ public final class Administration {
       this.term = term;
       this.deadlineNanos = deadlineNanos;
     }
+
+    boolean acceptsDisks() {
+      return request.getKindCase() == AdminRequest.KindCase.KIND_NOT_SET;
+    }
   }
 
   private final Replica replica;
@@ -194,7 +198,7 @@ public final class Administration {
             id, replica.createMessage().setAcceptDisks(peers.getAnnouncement(id).getLastEntry()));
       }
     }
-    // A request without a kind is sent to nobody and completes with the next leader.
+    // A request without a kind is sent to nobody and completes with a confirmed majority.
     return track(AdminRequest.newBuilder(), null, 2 * TIMEOUT_NANOS).future;
   }
 
@@ -242,6 +246,10 @@ public final class Administration {
     if (roles.getRole().getLeaderId() != 0) {
       lastLeaderNanos = replica.getNanos();
     }
+    // A leader that fails before that point has no successor without the acceptance.
+    if (replica.confirmation().areDisksAccepted() && roles.hasConfirmedMajority()) {
+      replica.confirmation().endDiskAcceptance();
+    }
     if (callsByNonce.isEmpty()) {
       return;
     }
@@ -251,7 +259,9 @@ public final class Administration {
         call.future.complete(null);
       } else if (replica.getNanos() >= call.deadlineNanos) {
         fail(call, Reason.OUTCOME_UNKNOWN, "the change did not take effect in time");
-      } else if (replica.log().getCurrentTerm() > call.term && replica.hasCommittedInTerm()) {
+      } else if (!call.acceptsDisks()
+          && replica.log().getCurrentTerm() > call.term
+          && replica.hasCommittedInTerm()) {
         if (replica.commitTracker().getDeliveredIndex()
             == replica.commitTracker().getCommitIndex()) {
           fail(call, Reason.OUTCOME_UNKNOWN, "the leader changed");
@@ -261,10 +271,10 @@ public final class Administration {
   }
 
   private boolean hasTakenEffect(PendingCall call) {
-    int leaderId = roles.getRole().getLeaderId();
-    if (call.request.getKindCase() == AdminRequest.KindCase.KIND_NOT_SET) {
-      return leaderId != 0;
+    if (call.acceptsDisks()) {
+      return roles.hasConfirmedMajority();
     }
+    int leaderId = roles.getRole().getLeaderId();
     return call.index == 0
         || (leaderId != 0 && call.request.getTransferTargetId() == leaderId)
         || (call.index <= replica.commitTracker().getDeliveredIndex()

@@ -3,6 +3,7 @@ package org.netquorum.consensus.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.log.LogStorage;
 
@@ -58,6 +59,30 @@ class AcceptedDisksScenarioTest {
     scenario.cluster.disableInvariants();
     scenario.await(scenario.getAdministration(2).acceptDisks());
     assertEquals(1, scenario.awaitLeader(List.of(1, 2)));
+  }
+
+  @Test
+  void acceptanceOutlastsALeaderThatStepsDownBeforeAMajorityIsConfirmed() {
+    for (int delayMillis = 0; delayMillis <= 1000; delayMillis += 100) {
+      scenario = new Scenario(ClusterSettings.create(3), delayMillis);
+      version = scenario.write(1);
+      scenario.cluster.getControllers().forEach(SimulatedController::crash);
+      scenario.getController(1).start();
+      scenario.getController(2).start();
+      scenario.runFor(3000);
+      CompletableFuture<Void> acceptance = scenario.getAdministration(2).acceptDisks();
+      SimulatedController follower =
+          scenario.getController(3 - scenario.awaitLeader(List.of(1, 2)));
+      scenario.runFor(delayMillis);
+      follower.pause();
+      scenario.runFor(1500);
+      follower.start();
+
+      scenario.await(acceptance);
+      scenario.waitUntil(() -> scenario.getController(1).getLog().isReady());
+      assertEquals(version, scenario.read(1));
+      scenario.write(1);
+    }
   }
 
   private void damageCluster(long seed) {

@@ -1,0 +1,17 @@
+# OUTAGE-170: `accept-disks` ends before the cluster can elect a leader by itself
+
+**Found by** CI, once, on a busy host: in `RestartTest`, no write succeeded in the 2 minutes after a successful `accept-disks`.
+
+**Cause.** The acceptance, and the command, ended with the first leader. The rebooted controllers are confirmed only one lease duration after its first commit, about 0.7 s later.
+If a stall of 0.5 s ended that term in between, no majority was confirmed, and the cluster again waited for the lost member, or for the operator.
+
+**How it was found.** The test's message had only a count, so it now has the errors of the writes and the status. 28 runs on overloaded cores passed. The cause came from reading what else
+needs the acceptance, and a scripted pause of the follower then showed it in the simulator. That run of CI left no logs, so another cause is not ruled out.
+
+**Wrong guesses.** Link probes that never restart, a client that keeps a fence from before the acceptance, and lost labels that are never logged. All were newer than this code.
+
+**Fix.** The acceptance ends, and the command succeeds, once the leader finds a majority confirmed. No write is acknowledged earlier, since W counts only confirmed members.
+
+**Test.** `AcceptedDisksScenarioTest.acceptanceOutlastsALeaderThatStepsDownBeforeAMajorityIsConfirmed`, which failed first.
+
+**Cost.** The command takes about 0.7 s longer.
