@@ -11,8 +11,14 @@ public enum TableKind {
 
   public static final int NO_LIMIT = Integer.MAX_VALUE;
 
-  /** Two rules of the pipeline, two of link probes, and the temporary one of a discovery. */
-  private static final int FIXED_RULE_COUNT = 5;
+  /**
+   * Two rules of the pipeline, two of link probes, the temporary one of a discovery, one of
+   * segments, and three of Ethernet services.
+   */
+  private static final int FIXED_RULE_COUNT = 9;
+
+  /** The probe rule, and the entry to the segment tables. */
+  private static final int RULES_PER_LINK = 2;
 
   private final String attributeName;
 
@@ -30,7 +36,7 @@ public enum TableKind {
       return 0;
     }
     return FIXED_RULE_COUNT
-        + inventory.getOutgoingLinks(switchIndex).length
+        + RULES_PER_LINK * inventory.getOutgoingLinks(switchIndex).length
         + SentinelBudget.countBookedEntries(inventory, switchIndex);
   }
 

@@ -14,6 +14,9 @@ import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.rules.StaticRules;
 
 class StaticRuleBookingTest {
+  /** Admission does not know the dialect, so it books these on every switch. */
+  private static final int ETHERNET_RULE_COUNT = 3;
+
   @ParameterizedTest
   @EnumSource
   void admissionBooksTheStaticRulesTheSentinelsAndOneForDiscovery(Dialect dialect) {
@@ -30,6 +33,7 @@ class StaticRuleBookingTest {
       assertEquals(
           StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size()
               + 1
+              + (dialect == Dialect.OPEN_VSWITCH ? 0 : ETHERNET_RULE_COUNT)
               + SentinelBudget.MIN_COUNT,
           TableKind.RULES.countStaticEntries(inventory, switchIndex));
     }

@@ -1,14 +1,17 @@
 package org.netquorum.southbound.rules;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.southbound.foreign.ForeignRules;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.probe.ProbeRules;
 
 /** Derives the rules that a switch needs whatever its reservations. */
@@ -30,7 +33,13 @@ public final class StaticRules {
               .filter(rule -> !rule.isOwn())
               .map(FlowRule::getKey)
               .collect(Collectors.toSet());
-      ProbeRules.compute(pipeline, inventory, switchIndex).stream()
+      int[] linkPorts =
+          Arrays.stream(inventory.getOutgoingLinks(switchIndex))
+              .map(inventory::getSourcePort)
+              .toArray();
+      Stream.concat(
+              ProbeRules.compute(pipeline, inventory, switchIndex).stream(),
+              TransitRules.createStaticRules(pipeline, linkPorts).stream())
           .filter(rule -> !foreignKeys.contains(rule.getKey()))
           .forEach(rules::add);
     }

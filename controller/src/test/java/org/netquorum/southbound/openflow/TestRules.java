@@ -1,6 +1,7 @@
 package org.netquorum.southbound.openflow;
 
 import java.util.List;
+import org.netquorum.model.DemandOptions.Payload;
 
 /** Builds the rules that tests put on a switch of the standard dialect. */
 public final class TestRules {
@@ -12,7 +13,11 @@ public final class TestRules {
   /** Creates an ingress, transit or egress rule. */
   public static FlowRule createRule(
       FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
-    return PIPELINE.createIngressRule(match, createdRevision, meterId, outLabel, outPort);
+    return outLabel == 0
+        ? TransitRules.createEgressRule(
+            PIPELINE, match.inPort(), match.label(), createdRevision, Payload.IPV4, outPort)
+        : IngressRules.createRule(
+            PIPELINE, match, createdRevision, meterId, new int[] {outLabel}, outPort, 0);
   }
 
   /** Creates a rule of another writer with {@code actions=NORMAL}. */
