@@ -1,5 +1,6 @@
 package org.netquorum.model;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -50,6 +51,17 @@ public interface ReservationTable {
   /** Returns the current index, which loading a snapshot replaces. */
   ReservationIndex getIndex();
 
+  /** Returns the current shared rules, which loading a snapshot replaces. */
+  default SharedRuleTable getSharedRules() {
+    return SharedRuleTable.EMPTY;
+  }
+
+  /** Returns the rules of a path that the table has, in the order in which a packet meets them. */
+  default List<LabelRule> listRules(ReservationRecord record, LegRole role, PathVersion path) {
+    return path.listRules(
+        getInventory(), getSharedRules(), LabelRule.Deliver.of(record.demand(), role));
+  }
+
   /** Returns the logged limit of the switch, or {@link TableKind#NO_LIMIT}. Any thread. */
   default int getLearnedLimit(int switchIndex, TableKind kind) {
     return TableKind.NO_LIMIT;
@@ -68,11 +80,17 @@ public interface ReservationTable {
     /** Every replica calls it for every change, so it must decode only what it needs. */
     default void onRecordChanged(RecordChange change) {}
 
+    /** Precedes the change of the record that first refers to the shared {@code rule}. */
+    default void onSharedRuleAdded(LabelRule rule) {}
+
+    /** Follows the change of the record that last referred to the shared {@code rule}. */
+    default void onSharedRuleRemoved(LabelRule rule) {}
+
     /** The graph has changed. A change of attributes alone causes no call. */
     default void onInventoryChanged(Inventory inventory) {}
 
     /**
-     * A snapshot replaced all records, without {@link #onRecordChanged} calls, or the log may have
+     * A snapshot replaced all records and shared rules, without other calls, or the log may have
      * lost entries.
      */
     default void onSnapshotLoaded() {}

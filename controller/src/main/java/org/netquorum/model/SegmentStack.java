@@ -1,12 +1,13 @@
 package org.netquorum.model;
 
 /**
- * The shared segments of which a path consists, and the label that selects its egress action.
+ * The labels that the ingress of a path with shared rules pushes below the label of its first link.
  *
- * @param secondSegment {@link #NO_SEGMENT} for a path of one segment
+ * @param splitHop the index of the first link of the second segment, or 0 for one segment
+ * @param secondLabel the label of the second segment at the source of that link, or 0
+ * @param serviceLabel selects the {@link LabelRule.Deliver} rule of the egress
  */
-public record SegmentStack(int firstSegment, int secondSegment, int serviceLabel) {
-  public static final int NO_SEGMENT = -1;
+public record SegmentStack(int splitHop, int secondLabel, int serviceLabel) {
   public static final int FIELD_COUNT = 3;
 
   /** Reads the result of {@link #toFields}, which starts at {@code offset}. */
@@ -16,6 +17,6 @@ public record SegmentStack(int firstSegment, int secondSegment, int serviceLabel
 
   /** Returns the fields in the order of their declaration, which the log stores. */
   public int[] toFields() {
-    return new int[] {firstSegment, secondSegment, serviceLabel};
+    return new int[] {splitHop, secondLabel, serviceLabel};
   }
 }

@@ -68,7 +68,7 @@ class LegsTest {
 
   @Test
   void everyFieldSurvivesTheLogAndASnapshot() throws IOException {
-    SegmentStack segments = new SegmentStack(7, SegmentStack.NO_SEGMENT, 20);
+    SegmentStack segments = new SegmentStack(1, 7, 20);
     createRecord(
         new NewPath(FORWARD_PRIMARY, new int[] {0, 4}, new int[] {16, 17}, segments),
         createPath(REVERSE_PRIMARY, 5, 1));
