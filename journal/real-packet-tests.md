@@ -60,3 +60,18 @@ unreachable anyway. This is reasoning; the rate of false failures at 100 ms was 
   access ports are normal, `status` no longer reports a port without a link or a reservation.
 - It is still more forgiving in three ways: access ports have no counters, links have no MTU or queue, and a packet has
   at most one tag.
+
+## Three frames lost in the move of foreign rules
+
+CI once counted 327 of 330 frames in `upgradeAndMoveOfSharedTablesLoseNoFrameAndNoForeignRule`. That could be a gap of 43 ms in the move, or an overflow in the testbed:
+the userspace datapath reads each port through a packet socket of 208 KiB, about 90 full-size frames, and this test alone sends six streams into one port. A stall of 220 ms fills it.
+
+| Runs | Socket buffer | `ovs-vswitchd` stopped for 260 ms | Lost per stream | Socket overflows |
+|---|---|---|---|---|
+| 2 | Default | No | 0 | 0 |
+| 2 | Default | Yes | 3 or 4 of 335 to 376 | 19 and 21 |
+| 2 | 16 MiB | Yes | 0 | 0 |
+| 14 | 16 MiB | No | 0 | 0 |
+
+The stall reproduces the figure of CI, so the testbed was at fault, as far as one sample can tell. It now enlarges those buffers; the streams and the assertion of no loss are unchanged.
+A failure names the missing frames and the overflows, which tells the two causes apart.

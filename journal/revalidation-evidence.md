@@ -59,4 +59,4 @@ and the loop end was requested after the first, so the confirmation waited for a
 
 With 60,000 flows, no frame sent after any of 10 reserves and 10 releases took the old rule (`noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache` with `-DcachedFlowCount=60000`). That is slower than the timer, which would have been too short.
 The emulator was faster than the real switch here; the switch shared its cores with three other daemons and the senders, so this does not calibrate the model.
-On the kernel datapath in QEMU, over TLS, rounds with 2,000 flows took up to 2.1 s, and the reserve rightly returned `COMMITTED` at its deadline. The test uses 200 flows there.
+On the kernel datapath in QEMU, over TLS, rounds with 2,000 flows took up to 2.1 s, and the reserve rightly returned `COMMITTED` at its deadline. The test used 200 flows there for a while, which a review judged weaker. It has 2,000 again, and repeats the call until the reply says `INSTALLED` or `confirmed`.

@@ -35,6 +35,7 @@ import org.netquorum.api.MoveForeignRulesRequest;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
@@ -147,6 +148,9 @@ abstract class DatapathContract {
 
   @BeforeEach
   void waitUntilBothPathsAreUsable() throws Exception {
+    if (datapath == Datapath.USERSPACE) {
+      testbed.enlargeSwitchBuffers();
+    }
     for (URI url : apiUrls) {
       NetquorumClient target = client.withController(url);
       waitUntilHealthy(target);
@@ -387,9 +391,8 @@ abstract class DatapathContract {
    */
   @Test
   void noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache() throws Exception {
-    // The kernel runs on an emulated processor, where a round is far slower.
     int flowCount =
-        Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 200 : 10_000);
+        Integer.getInteger("cachedFlowCount", datapath == Datapath.KERNEL ? 2000 : 10_000);
     // With the defaults, Open vSwitch evicts idle flows, and slow ones instead of revalidating
     // them.
     changeNetwork(
@@ -411,10 +414,15 @@ abstract class DatapathContract {
       byte[] frame = createFrame("8100%04x".formatted(vlan));
       assertDropped(frame);
       long startNanos = System.nanoTime();
-      reservePath("cached", 1, TO_H2.toBuilder().setVlan(vlan).build());
+      // On the kernel's emulated processor, two rounds can outlast the wait of one call.
+      ReserveRequest request =
+          createRequest("cached", 1).setMatch(TO_H2.toBuilder().setVlan(vlan)).build();
+      waitUntil(() -> client.reserve(request).getState(), ReservationState.INSTALLED::equals);
       installationMillis.add((System.nanoTime() - startNanos) / 1_000_000);
       assertDelivered("h2", frame);
-      releaseReservation(client, "cached");
+      ReleaseRequest release =
+          ReleaseRequest.newBuilder().setId("cached").setRequestId(vlan).build();
+      waitUntil(() -> client.release(release), ReleaseResponse::getConfirmed);
       assertDropped(frame);
     }
     assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
@@ -708,7 +716,9 @@ abstract class DatapathContract {
   private static void stopAndAssertDelivered(String host, FrameStream stream) throws Exception {
     stream.stop();
     int sentCount = stream.countFrames().sentCount();
-    waitUntil(stream::countFrames, new FrameCounts(sentCount, Map.of(host, sentCount), 0)::equals);
+    FrameCounts expected = new FrameCounts(sentCount, Map.of(host, sentCount), 0);
+    assertDoesNotThrow(
+        () -> waitUntil(stream::countFrames, expected::equals), stream::describeLoss);
   }
 
   private void assertDropped(byte[] frame) throws Exception {

@@ -52,6 +52,10 @@ final class Testbed implements AutoCloseable {
       return MAPPER.convertValue(callMethod("count_frames", index), FrameCounts.class);
     }
 
+    String describeLoss() {
+      return callMethod("describe_loss", index).asText();
+    }
+
     void stop() {
       callMethod("stop_stream", index);
     }
@@ -92,6 +96,11 @@ final class Testbed implements AutoCloseable {
   /** Starts to count the frames that arrive on {@code eth0} of the namespace {@code host}. */
   void startCapture(String host) {
     callMethod("start_capture", host);
+  }
+
+  /** Lets the ports of the userspace datapath queue the frames of a stall of the host. */
+  void enlargeSwitchBuffers() {
+    callMethod("enlarge_switch_buffers");
   }
 
   FrameStream startStream(String host, byte[] frame, int framesPerSecond) {
