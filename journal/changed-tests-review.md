@@ -172,6 +172,7 @@ Runs of the restored simulator found two bugs.
 
 - **Seed 10.** A retry got its stored `NO_CAPACITY` after the learned limit had ended, and the message blamed the bandwidth. It now says that the cause has ended.
   `TruthfulRefusals` accepts that text only for links at a switch that has refused a rule as full.
+  A later review found that too wide, since one refusal excused the switch for the rest of the run. It now also needs a repeated request, and a learned limit of that switch in the log since the first attempt.
 - **Seed 45.** `LinkCapacity` saw meters of 179 Mbit/s on a link of 133. A move at an unchanged rate keeps its meter, and a resize raised that meter 5 ms after the flow-mod,
   while the flow cache still forwarded on the old path. Release 0.3.0 has the same logic, but its simulator had no cache. An increase above an earlier path's booking now waits for the revalidation,
   which its confirmation awaited anyway. A second meter for every move would also do, at two more commands per restoration. Run: the new case of `FlowCacheLagTest` fails without the wait.

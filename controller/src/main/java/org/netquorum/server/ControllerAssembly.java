@@ -13,6 +13,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.policy.CountingLog;
@@ -387,6 +388,10 @@ public final class ControllerAssembly {
 
   public FenceSource getFenceSource() {
     return fences;
+  }
+
+  public ReservationTable getReservations() {
+    return reservationState;
   }
 
   public OwnerTable getOwners() {

@@ -195,8 +195,7 @@ public final class ControllerSimulation {
             new MinorityRefusal(deployment, operator),
             new StoppableMinority(operator),
             new CatchUpFirst(deployment),
-            new TruthfulRefusals(
-                deployment.getDataPlane(), networkHistory, deployment.getSettings().topology()),
+            new TruthfulRefusals(deployment, networkHistory),
             new CorrectEgress(deployment.getDataPlane()),
             new InstalledDelivery(
                 deployment.getDataPlane(), history, networkHistory, deployment::getNanos))

@@ -1,14 +1,21 @@
 package org.netquorum.simulation.checker;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.netquorum.api.Node;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.ReservationTable;
+import org.netquorum.model.TableKind;
 import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.ControllerHost;
 import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.DeploymentObserver;
+import org.netquorum.simulation.SimulatedDeployment;
 import org.netquorum.simulation.Topologies;
 
 /**
@@ -23,15 +30,45 @@ public final class TruthfulRefusals implements DeploymentObserver {
   private final DataPlane dataPlane;
   private final NetworkHistory networkHistory;
   private final Topology topology;
+  private final SimulatedDeployment deployment;
 
-  public TruthfulRefusals(DataPlane dataPlane, NetworkHistory networkHistory, Topology topology) {
-    this.topology = topology;
-    this.dataPlane = dataPlane;
+  /** By id and {@code request_id}. */
+  private final Map<List<Object>, ClientCall<?, ?>> firstAttempts = new HashMap<>();
+
+  /** By switch, the last reply at which a controller's state had a learned limit for it. */
+  private final Map<String, Long> learnedLimitNanos = new HashMap<>();
+
+  public TruthfulRefusals(SimulatedDeployment deployment, NetworkHistory networkHistory) {
+    this.deployment = deployment;
     this.networkHistory = networkHistory;
+    topology = deployment.getSettings().topology();
+    dataPlane = deployment.getDataPlane();
+  }
+
+  @Override
+  public void onCallStarted(ClientCall<?, ?> call) {
+    if (call.getRequest() instanceof ReserveRequest request) {
+      firstAttempts.putIfAbsent(List.of(request.getId(), request.getRequestId()), call);
+    }
+  }
+
+  private void recordLearnedLimits() {
+    for (ControllerHost host : deployment.getHosts()) {
+      if (!host.isReady()) {
+        continue;
+      }
+      ReservationTable state = host.getAssembly().getReservations();
+      for (int index = 0; index < state.getInventory().getSwitchCount(); index++) {
+        if (state.getLearnedLimit(index, TableKind.RULES) != TableKind.NO_LIMIT) {
+          learnedLimitNanos.put(state.getInventory().getSwitch(index).id(), deployment.getNanos());
+        }
+      }
+    }
   }
 
   @Override
   public void onCallCompleted(ClientCall<?, ?> call) {
+    recordLearnedLimits();
     if (!(call.getRequest() instanceof ReserveRequest request)) {
       return;
     }
@@ -41,10 +78,17 @@ public final class TruthfulRefusals implements DeploymentObserver {
             - MAX_VIEW_AGE_NANOS;
     IntPredicate isUp = direction -> networkHistory.isUsableSince(direction / 2, oldestNanos);
     // A retry gets the stored refusal, whose message cannot name a learned limit that has ended.
+    ClientCall<?, ?> first = firstAttempts.get(List.of(request.getId(), request.getRequestId()));
     IntPredicate hadLearnedLimit =
-        direction ->
-            call.getErrorMessage().contains("but fits now")
-                && dataPlane.getSwitch(dataPlane.getSourceSwitch(direction)).hasRefusedAsFull();
+        direction -> {
+          int switchIndex = dataPlane.getSourceSwitch(direction);
+          return call != first
+              && call.getErrorMessage().contains("but fits now")
+              && dataPlane.getSwitch(switchIndex).hasRefusedAsFull()
+              && learnedLimitNanos.getOrDefault(
+                      topology.getNodes(switchIndex).getId(), Long.MIN_VALUE)
+                  >= first.getStartNanos();
+        };
     // A search treats the links of a switch that refuses or delays rules as full.
     IntPredicate neverFills =
         direction ->
