@@ -20,7 +20,7 @@ import org.netquorum.topologyfile.TopologyGenerator;
 // and then applied in sequence, as on a state thread. apply_us is that thread's CPU time.
 //
 //   java -XX:+UseCompactObjectHeaders -Xmx16g -cp 'build/lib/*' benchmarks/StateScaling.java \
-//       SWITCHES RESERVATIONS SHAPE
+//       SWITCHES RESERVATIONS SHAPE [per-hop]
 
 static final int REPLACEMENT_COUNT = 100_000;
 
@@ -47,6 +47,7 @@ final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 PathFinder finder;
 List<Integer> switchesByRank;
 double[] cumulativeWeights;
+boolean hasSegments;
 long logIndex;
 long searchNanos;
 long applyNanos;
@@ -60,6 +61,7 @@ void main(String[] arguments) throws IOException {
   int switchCount = Integer.parseInt(arguments[0]);
   int reservationCount = Integer.parseInt(arguments[1]);
   Shape shape = Shape.valueOf(arguments[2].toUpperCase(Locale.ROOT));
+  hasSegments = arguments.length == 3;
   switchesByRank = new ArrayList<>(IntStream.range(0, switchCount).boxed().toList());
   Collections.shuffle(switchesByRank, random);
   cumulativeWeights = new double[switchCount];
@@ -72,6 +74,9 @@ void main(String[] arguments) throws IOException {
   finder = PathFinders.create(state.getInventory());
   long indexMillis = (System.nanoTime() - indexStartNanos) / 1_000_000;
   long networkHeapMib = measureHeapMib();
+  writer.addAdvanceTime(0);
+  writer.endDecision();
+  applyBlocks();
   leaderState = state.copyState();
   IntStream.range(0, reservationCount).forEach(this::addReservation);
 
@@ -84,6 +89,9 @@ void main(String[] arguments) throws IOException {
       endWrite(number, slot);
       addReservation(number);
     }
+    // A round is 10 s at 20,000 writes/s. The logged time ends the quarantine of freed labels.
+    writer.addAdvanceTime(10_000);
+    leaderState.applyDecision(writer.endDecision(), 0);
     applyBlocks();
   }
   if (state.getCounts().total() != reservationCount) {
@@ -162,9 +170,14 @@ void addReservation(int number) {
   searchNanos += System.nanoTime() - startNanos;
   linkCount += links.length;
   int slot = leaderState.findFreeSlot();
+  Demand demand = new Demand(source, destination, query.maxDelayMicros(), null);
+  NewPath path =
+      hasSegments
+          ? new SegmentLabeler(leaderState)
+              .labelPath(demand, LegRole.FORWARD_PRIMARY, links, SplitPoints.findSplitHop(state.getInventory(), links))
+          : new NewPath(LegRole.FORWARD_PRIMARY, links, leaderState.findFreeLabels(links), null);
   writer.addCreate(
-      slot, formatId(number), new Demand(source, destination, query.maxDelayMicros(), null),
-      leaderState.findFreeBindingLabel(source), 1, links, leaderState.findFreeLabels(links),true);
+      slot, formatId(number), demand, leaderState.findFreeBindingLabel(source), 0, 1, List.of(path), true);
   endWrite(number, slot);
 }
 

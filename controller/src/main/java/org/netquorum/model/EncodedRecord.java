@@ -55,13 +55,14 @@ public sealed class EncodedRecord permits RecordBuffer {
   static final int PATH_COUNT_MASK = 0xff;
   static final int ID_SIZE_SHIFT = 11;
 
-  // LEG_FLAGS holds a bit per existing leg, a bit per active leg, the DownReason and the number of
-  // option fields.
+  // LEG_FLAGS holds a bit per existing leg, a bit per active leg, the DownReason, a bit per leg
+  // that shares its egress rules, and the number of option fields.
   static final int LEG_MASK = 0xf;
   static final int ACTIVE_LEG_SHIFT = 4;
   static final int DOWN_REASON_SHIFT = 8;
   static final int DOWN_REASON_MASK = 7;
-  static final int OPTIONS_LENGTH_SHIFT = 11;
+  static final int SHARED_EGRESS_SHIFT = 11;
+  static final int OPTIONS_LENGTH_SHIFT = 15;
 
   // PATH_FLAGS holds the role, HAS_SEGMENTS and the hop count.
   static final int ROLE_MASK = 3;
@@ -152,6 +153,11 @@ public sealed class EncodedRecord permits RecordBuffer {
   /** See {@link Leg#isActive}. */
   public final boolean isLegActive(LegRole role) {
     return (data[offset + LEG_FLAGS] & (1 << (ACTIVE_LEG_SHIFT + role.ordinal()))) != 0;
+  }
+
+  /** See {@link Leg#sharesEgress}. */
+  public final boolean sharesEgress(LegRole role) {
+    return (data[offset + LEG_FLAGS] & (1 << (SHARED_EGRESS_SHIFT + role.ordinal()))) != 0;
   }
 
   public final int getLegCount() {
@@ -422,6 +428,11 @@ public sealed class EncodedRecord permits RecordBuffer {
     return data[offset + path + PATH_FLAGS] >>> HOP_COUNT_SHIFT;
   }
 
+  /** Returns the number of per-hop rules and link labels that {@code path} owns. */
+  public final int getLinkLabelCount(int path) {
+    return hasSegments(path) ? 0 : getHopCount(path);
+  }
+
   public final int getBookedMbps(int path) {
     return data[offset + path + PATH_BOOKING];
   }
@@ -436,6 +447,23 @@ public sealed class EncodedRecord permits RecordBuffer {
 
   public final int getLabel(int path, int hop) {
     return data[offset + path + PATH_HEADER_LENGTH + getHopCount(path) + hop];
+  }
+
+  /** Requires {@link #hasSegments}, like the other getters of the {@link SegmentStack}. */
+  public final int getSplitHop(int path) {
+    return data[getStackOffset(path)];
+  }
+
+  public final int getSecondLabel(int path) {
+    return data[getStackOffset(path) + 1];
+  }
+
+  public final int getServiceLabel(int path) {
+    return data[getStackOffset(path) + 2];
+  }
+
+  private int getStackOffset(int path) {
+    return offset + path + PATH_HEADER_LENGTH + 2 * getHopCount(path);
   }
 
   public final String decodeId() {
@@ -492,10 +520,11 @@ public sealed class EncodedRecord permits RecordBuffer {
         paths[index++] = decodePath(path);
       }
     }
-    return new Leg(role, isLegActive(role), getConfirmedRevision(role), List.of(paths));
+    return new Leg(
+        role, isLegActive(role), getConfirmedRevision(role), List.of(paths), sharesEgress(role));
   }
 
-  private PathVersion decodePath(int path) {
+  public final PathVersion decodePath(int path) {
     int linksOffset = offset + path + PATH_HEADER_LENGTH;
     int labelsOffset = linksOffset + getHopCount(path);
     return new PathVersion(

@@ -41,6 +41,7 @@ public final class RecordBuffer extends EncodedRecord {
       addLeg(leg.role());
       leg.paths().forEach(path -> appendPath(leg.role(), path));
       setConfirmedRevision(leg.role(), leg.confirmedRevision());
+      setSharesEgress(leg.role(), leg.sharesEgress());
       if (leg.isActive()) {
         activateLeg(leg.role());
       }
@@ -129,6 +130,7 @@ public final class RecordBuffer extends EncodedRecord {
   /** Removes an inactive standby leg without paths. */
   public void removeLeg(LegRole role) {
     setConfirmedRevision(role, 0);
+    setSharesEgress(role, false);
     data[LEG_FLAGS] &= ~(1 << role.ordinal());
     if (getLegCount() == 1) {
       removeRange(getFurtherLegsOffset(), FURTHER_LEGS_LENGTH);
@@ -138,6 +140,12 @@ public final class RecordBuffer extends EncodedRecord {
   /** Makes the last path of a leg its current one. */
   public void activateLeg(LegRole role) {
     data[LEG_FLAGS] |= 1 << (ACTIVE_LEG_SHIFT + role.ordinal());
+  }
+
+  /** See {@link Leg#sharesEgress}. */
+  public void setSharesEgress(LegRole role, boolean sharesEgress) {
+    int bit = 1 << (SHARED_EGRESS_SHIFT + role.ordinal());
+    data[LEG_FLAGS] = sharesEgress ? data[LEG_FLAGS] | bit : data[LEG_FLAGS] & ~bit;
   }
 
   /** Requires a reverse leg. */
@@ -206,6 +214,7 @@ public final class RecordBuffer extends EncodedRecord {
 
   /** Makes {@code path} the last one of its leg, with a new {@code revision}. */
   public void movePathToEnd(int path, long revision) {
+    setSharesEgress(getPathRole(path), hasSegments(path));
     int length = getNextPath(path) - path;
     int end = extendLength(length);
     System.arraycopy(data, path, data, end, length);

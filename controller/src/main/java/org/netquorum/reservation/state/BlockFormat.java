@@ -11,7 +11,8 @@ import java.nio.ByteOrder;
  * block     = MARKER VERSION firstSequence leaderTimeMillis decision*
  * decision  = cause (causeLink + 1) controllerId hasToken [tokenId] operation* END_OF_DECISION
  * operation = tag field*
- * paths     = pathCount (role hopCount (link label)* hasSegments [segment segment serviceLabel])*
+ * paths     = pathCount (role hopCount (link label)* hasSegments [segments])*
+ * segments  = splitHop secondLabel serviceLabel allocationCount (switch label action)*
  * </pre>
  *
  * <p>Decisions have consecutive sequence numbers. A hash takes 8 little-endian bytes, and every

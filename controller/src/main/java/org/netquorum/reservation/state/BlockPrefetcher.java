@@ -36,6 +36,13 @@ public final class BlockPrefetcher {
   private final IntArrayList destinations = new IntArrayList();
   private final IntArrayList endpointSlots = new IntArrayList();
 
+  // The shared rules, each by its label and a link into its switch, as parallel lists.
+  private final IntArrayList ruleLinks = new IntArrayList();
+  private final IntArrayList ruleLabels = new IntArrayList();
+
+  /** The links whose label cursors move. */
+  private final IntArrayList labeledLinks = new IntArrayList();
+
   private final LongArrayList idHashes = new LongArrayList();
   private final LongArrayList historyKeys = new LongArrayList();
   private final LongArrayList idKeys = new LongArrayList();
@@ -89,7 +96,7 @@ public final class BlockPrefetcher {
 
   private void prefetchOperands() {
     sum += history.prefetchEntries(historyKeys, idKeys);
-    sum += store.linkLabels.prefetchCursors(links);
+    sum += store.linkLabels.prefetchCursors(labeledLinks);
     sum += store.prefetchRecords(revisedSlots) + store.prefetchRecords(confirmedSlots);
     for (int index = 0; index < revisedSlots.size(); index++) {
       EncodedRecord record = store.viewRecord(revisedSlots.getInt(index), view);
@@ -113,6 +120,11 @@ public final class BlockPrefetcher {
     sum +=
         store.index.prefetchLinks(links, linkSlots)
             + store.index.prefetchEndpoints(sources, destinations, endpointSlots);
+    sum += store.sharedRules.prefetchRules(store.getBookings(), ruleLinks, ruleLabels);
+    sum += store.size.prefetchSources(sources);
+    ruleLinks.clear();
+    ruleLabels.clear();
+    labeledLinks.clear();
     linkSlots.clear();
     sources.clear();
     destinations.clear();
@@ -170,6 +182,29 @@ public final class BlockPrefetcher {
       links.add(reader.getLink(hop));
       linkSlots.add(reader.getSlot());
     }
+    for (int index = 0; index < reader.getPathCount(); index++) {
+      int firstHop = reader.getFirstHop(index);
+      int endHop = reader.getFirstHop(index + 1);
+      if (!reader.hasSegments(index)) {
+        for (int hop = firstHop; hop < endHop; hop++) {
+          labeledLinks.add(reader.getLink(hop));
+        }
+        continue;
+      }
+      for (int hop = firstHop; hop < endHop; hop++) {
+        collectRule(reader.getLink(hop), reader.getLabel(hop));
+      }
+      if (reader.getSplitHop(index) != 0) {
+        collectRule(
+            reader.getLink(firstHop + reader.getSplitHop(index) - 1), reader.getSecondLabel(index));
+      }
+      collectRule(reader.getLink(endHop - 1), reader.getServiceLabel(index));
+    }
+  }
+
+  private void collectRule(int inLink, int label) {
+    ruleLinks.add(inLink);
+    ruleLabels.add(label);
   }
 
   private void collectLinks(EncodedRecord record) {
@@ -179,6 +214,17 @@ public final class BlockPrefetcher {
       for (int hop = 0; hop < record.getHopCount(path); hop++) {
         links.add(record.getLink(path, hop));
         linkSlots.add(record.getSlot());
+      }
+      if (record.hasSegments(path)) {
+        for (int hop = 0; hop < record.getHopCount(path); hop++) {
+          collectRule(record.getLink(path, hop), record.getLabel(path, hop));
+        }
+        if (record.getSplitHop(path) != 0) {
+          collectRule(
+              record.getLink(path, record.getSplitHop(path) - 1), record.getSecondLabel(path));
+        }
+        collectRule(
+            record.getLink(path, record.getHopCount(path) - 1), record.getServiceLabel(path));
       }
     }
   }

@@ -4,13 +4,16 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
@@ -80,6 +83,11 @@ public final class BlockReader {
   private final int[] firstHops = new int[MAX_PATH_COUNT + 1];
   private final boolean[] hasSegments = new boolean[MAX_PATH_COUNT];
   private final int[] segmentFields = new int[MAX_PATH_COUNT * SegmentStack.FIELD_COUNT];
+
+  // The shared rules that the paths allocate, as parallel lists.
+  private final IntArrayList allocatedSwitches = new IntArrayList();
+  private final IntArrayList allocatedLabels = new IntArrayList();
+  private final LongArrayList allocatedActions = new LongArrayList();
 
   // The range of data that holds the id or the message.
   private int bytesOffset;
@@ -321,6 +329,54 @@ public final class BlockReader {
     return labels[hop];
   }
 
+  /** Returns the number of hops of the paths before {@code pathIndex}, up to the path count. */
+  public int getFirstHop(int pathIndex) {
+    return firstHops[pathIndex];
+  }
+
+  public boolean hasSegments(int pathIndex) {
+    return hasSegments[pathIndex];
+  }
+
+  /** Requires {@link #hasSegments}, like the other getters of the {@link SegmentStack}. */
+  public int getSplitHop(int pathIndex) {
+    return segmentFields[pathIndex * SegmentStack.FIELD_COUNT];
+  }
+
+  public int getSecondLabel(int pathIndex) {
+    return segmentFields[pathIndex * SegmentStack.FIELD_COUNT + 1];
+  }
+
+  public int getServiceLabel(int pathIndex) {
+    return segmentFields[pathIndex * SegmentStack.FIELD_COUNT + 2];
+  }
+
+  /** Returns the number of shared rules that a {@code CREATE} or {@code MOVE} allocates. */
+  public int getAllocationCount() {
+    return allocatedSwitches.size();
+  }
+
+  public int getAllocatedSwitch(int allocationIndex) {
+    return allocatedSwitches.getInt(allocationIndex);
+  }
+
+  int getAllocatedLabel(int allocationIndex) {
+    return allocatedLabels.getInt(allocationIndex);
+  }
+
+  long getAllocatedAction(int allocationIndex) {
+    return allocatedActions.getLong(allocationIndex);
+  }
+
+  public LabelRule decodeAllocatedRule(int allocationIndex) {
+    return new LabelRule(
+        getAllocatedSwitch(allocationIndex),
+        LabelRule.ANY_LINK,
+        getAllocatedLabel(allocationIndex),
+        sequence,
+        ActionCodes.decodeAction(getAllocatedAction(allocationIndex)));
+  }
+
   /** Returns the first path of a {@code CREATE} or {@code MOVE}. */
   public PathVersion decodePath() {
     return decodePath(0);
@@ -387,6 +443,7 @@ public final class BlockReader {
       LegRole pathRole = pathRoles[index];
       record.addLeg(pathRole);
       record.activateLeg(pathRole);
+      record.setSharesEgress(pathRole, hasSegments[index]);
       int path =
           record.appendPath(
               pathRole,
@@ -436,6 +493,9 @@ public final class BlockReader {
   private void readPaths() {
     pathCount = isSingleLegVersion ? 1 : readBelow("path count", MAX_PATH_COUNT + 1);
     hopCount = 0;
+    allocatedSwitches.clear();
+    allocatedLabels.clear();
+    allocatedActions.clear();
     for (int index = 0; index < pathCount; index++) {
       pathRoles[index] =
           LegRole.ALL.get(readBelow("path role", isSingleLegVersion ? 1 : LegRole.ALL.size()));
@@ -450,6 +510,11 @@ public final class BlockReader {
       hasSegments[index] = readAddedField("segments flag", 2) != 0;
       if (hasSegments[index]) {
         readFields(segmentFields, index * SegmentStack.FIELD_COUNT, SegmentStack.FIELD_COUNT);
+        for (int count = readBelow("allocation count", limit); count > 0; count--) {
+          allocatedSwitches.add(readInt());
+          allocatedLabels.add(readInt());
+          allocatedActions.add(readLong());
+        }
       }
     }
   }

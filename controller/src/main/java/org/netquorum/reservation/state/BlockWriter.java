@@ -327,6 +327,12 @@ public final class BlockWriter {
       writeInt(segments == null ? 0 : 1);
       if (segments != null) {
         writeFields(segments.toFields());
+        writeInt(path.allocations().size());
+        for (NewPath.Allocation allocation : path.allocations()) {
+          writeInt(allocation.switchIndex());
+          writeInt(allocation.label());
+          writeLong(ActionCodes.encodeAction(allocation.action()));
+        }
       }
     }
   }

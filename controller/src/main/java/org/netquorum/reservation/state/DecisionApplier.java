@@ -2,10 +2,12 @@ package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.RecordBuffer;
@@ -18,7 +20,8 @@ import org.netquorum.reservation.wire.StoredSwitchAttributes;
 
 /**
  * Changes a {@link ReplicaState} as a decision says. It chooses nothing, and allocates memory only
- * for an inventory chunk or when the state grows. Only a confirmation frees bandwidth or labels.
+ * for an inventory chunk, for a shared rule that is added or removed, or when the state grows. Only
+ * a confirmation frees bandwidth or labels.
  *
  * <p>An operation that would overbook a link (P2) or break another invariant causes an {@link
  * IllegalStateException} before any listener sees it. The state is unusable afterwards.
@@ -39,6 +42,7 @@ final class DecisionApplier {
   private final RecordBuffer before = new RecordBuffer();
   private final RecordBuffer after = new RecordBuffer();
   private final RecordChange change = new RecordChange();
+  private final Consumer<LabelRule> removalListener;
 
   // The position of the decision that is being applied.
   private long logIndex;
@@ -48,6 +52,7 @@ final class DecisionApplier {
     this.state = state;
     this.observer = observer;
     store = state.store;
+    removalListener = observer::onSharedRuleRemoved;
   }
 
   void applyDecision(BlockReader reader, long logIndex) {
@@ -87,8 +92,10 @@ final class DecisionApplier {
         case MEMORY_ENTRY ->
             state.history.memory.addEntry(
                 reader.getMemoryTokenId(), reader.getKey(), sequence, reader.getOutcome());
-        case ADVANCE_TIME ->
-            state.history.advanceTime(sequence, reader.getElapsedMillis(), state.cancelledReserves);
+        case ADVANCE_TIME -> {
+          state.history.advanceTime(sequence, reader.getElapsedMillis(), state.cancelledReserves);
+          store.sharedRules.advanceTime(reader.getElapsedMillis());
+        }
         case INVENTORY_CHUNK -> applyChunk(reader);
         case TRUNCATE_PATH ->
             truncatePath(reader.getSlot(), reader.getRole(), reader.getRevision());
@@ -143,9 +150,7 @@ final class DecisionApplier {
   }
 
   private void addPaths(BlockReader reader) {
-    for (int hop = 0; hop < reader.getHopCount(); hop++) {
-      store.takeLinkLabel(reader.getLink(hop), reader.getLabel(hop));
-    }
+    takeLabels(reader);
     reader.appendPaths(after);
     for (int index = 0; index < reader.getPathCount(); index++) {
       LegRole role = reader.getPathRole(index);
@@ -168,6 +173,25 @@ final class DecisionApplier {
     after.setDownReason(DownReason.NONE);
     after.setLastHopCount(after.getHopCount(after.getLastPath()));
     setBandwidth(reader.getBandwidthMbps());
+  }
+
+  private void takeLabels(BlockReader reader) {
+    for (int index = 0; index < reader.getPathCount(); index++) {
+      for (int hop = reader.getFirstHop(index);
+          hop < reader.getFirstHop(index + 1) && !reader.hasSegments(index);
+          hop++) {
+        store.takeLinkLabel(reader.getLink(hop), reader.getLabel(hop));
+      }
+    }
+    for (int index = 0; index < reader.getAllocationCount(); index++) {
+      store.sharedRules.allocateRule(
+          store.getBookings().getTables(),
+          reader.getAllocatedSwitch(index),
+          reader.getAllocatedLabel(index),
+          reader.getAllocatedAction(index),
+          sequence);
+      observer.onSharedRuleAdded(reader.decodeAllocatedRule(index));
+    }
   }
 
   /** The booking of a current path only rises, since its ingress may still admit the old rate. */
@@ -267,7 +291,7 @@ final class DecisionApplier {
   }
 
   private void releaseLinkLabels(int path, int firstHop) {
-    for (int hop = firstHop; hop < after.getHopCount(path); hop++) {
+    for (int hop = firstHop; hop < after.getLinkLabelCount(path); hop++) {
       store.releaseLinkLabel(after.getLink(path, hop), after.getLabel(path, hop));
     }
   }
@@ -286,7 +310,7 @@ final class DecisionApplier {
     int path = after.findPath(role, pathRevision);
     if (after.getPhase() == Phase.ACTIVE
         || path == EncodedRecord.NO_PATH
-        || after.getHopCount(path) == 1) {
+        || after.getLinkLabelCount(path) <= 1) {
       throw new IllegalStateException("slot " + slot + " cannot truncate path " + pathRevision);
     }
     releaseLinkLabels(path, 1);
@@ -442,5 +466,6 @@ final class DecisionApplier {
       int slot, @Nullable EncodedRecord previous, @Nullable EncodedRecord next) {
     store.replaceRecord(slot, previous, next);
     observer.onRecordChanged(change.reset(slot, previous, next));
+    store.sharedRules.removeUnreferencedRules(store.getBookings().getTables(), removalListener);
   }
 }

@@ -65,11 +65,12 @@ final class LabelAllocator {
    * Skips the labels that a lost history may have issued, by a distance that {@code seed} varies.
    */
   static int advanceCursor(int cursor, int labelCount, long seed) {
-    int advanced =
-        cursor
-            + MIN_SKIPPED_COUNT
-            + Math.floorMod(HashCommon.murmurHash3(seed), 2 * MIN_SKIPPED_COUNT);
+    int advanced = cursor + computeSkippedCount(seed);
     return advanced < labelCount ? advanced : labelCount + advanced % labelCount;
+  }
+
+  static int computeSkippedCount(long seed) {
+    return MIN_SKIPPED_COUNT + Math.floorMod(HashCommon.murmurHash3(seed), 2 * MIN_SKIPPED_COUNT);
   }
 
   /** A new scope has no label in use, so it never starts as wrapped. */

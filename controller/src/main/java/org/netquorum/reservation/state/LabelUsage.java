@@ -1,6 +1,6 @@
 package org.netquorum.reservation.state;
 
-/** Counts, for each link label, the links of the whole network on which it is in use. */
+/** Counts, for each label, the links or switches of the whole network that use it. */
 final class LabelUsage {
   /** A count that reaches this stays, so its label counts as used until the next snapshot load. */
   private static final byte MAX_COUNT = Byte.MAX_VALUE;

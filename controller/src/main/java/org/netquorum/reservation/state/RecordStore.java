@@ -45,6 +45,7 @@ final class RecordStore {
   final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
   final MatchIndex matches;
+  final SharedRuleStore sharedRules;
 
   final ReservationIndex index;
 
@@ -73,6 +74,7 @@ final class RecordStore {
     linkLabels = new LabelAllocator(FIRST_LINK_LABEL, linkLabelCount, this::findLinkLabels);
     size = new StateSize();
     matches = new MatchIndex();
+    sharedRules = new SharedRuleStore(linkLabelCount);
     records = new RecordPages();
     index = new ReservationIndex();
 
@@ -92,6 +94,7 @@ final class RecordStore {
     lostLabels.copyFrom(original.lostLabels);
     size = original.size.copy();
     matches = original.matches.copy();
+    sharedRules = new SharedRuleStore(original.sharedRules);
     records = original.records.copy();
     index = original.index.copy();
 
@@ -130,6 +133,7 @@ final class RecordStore {
                 IntArrayList.toList(
                     sourceRecords.stream()
                         .flatMap(record -> record.paths().stream())
+                        .filter(path -> path.segments() == null)
                         .mapToInt(path -> path.labels()[0])),
                 // A confirmation shows that the switch was reconciled since its return.
                 sourceRecords.stream().allMatch(record -> record.confirmedRevision() == 0)));
@@ -316,6 +320,7 @@ final class RecordStore {
   void skipLostLabels(long seed) {
     linkLabels.skipLostLabels(seed);
     bindingLabels.skipLostLabels(seed);
+    sharedRules.skipLostLabels(LabelAllocator.computeSkippedCount(seed));
     lostLabels.requireListings();
     linkLabelUsage = new LabelUsage(FIRST_BINDING_LABEL);
     usedSlots.stream().forEach(slot -> loadLabels(viewCandidate(slot)));
@@ -329,7 +334,7 @@ final class RecordStore {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
-      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+      for (int hop = 0; hop < record.getLinkLabelCount(path); hop++) {
         linkLabels.loadLabel(record.getLink(path, hop), record.getLabel(path, hop));
         linkLabelUsage.addUse(record.getLabel(path, hop));
       }
@@ -338,7 +343,7 @@ final class RecordStore {
 
   /**
    * Stores {@code after} in {@code slot}, of whose record {@code before} must be a copy. The caller
-   * allocates and releases the labels.
+   * allocates and releases the labels and the shared rules.
    */
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     records.setRecord(slot, after);
@@ -352,6 +357,7 @@ final class RecordStore {
     updateCounts(before, -1);
     updateCounts(after, 1);
     bookings.replaceRecord(before, after);
+    sharedRules.replaceRecord(bookings, before, after);
     boolean wasNamed = before != null && before.getPhase() != Phase.RELEASED;
     boolean isNamed = after != null && after.getPhase() != Phase.RELEASED;
     if (after != null && !isNamed) {
@@ -439,7 +445,7 @@ final class RecordStore {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
-      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+      for (int hop = 0; hop < record.getLinkLabelCount(path); hop++) {
         if (record.getLink(path, hop) == link) {
           labels.add(record.getLabel(path, hop));
         }

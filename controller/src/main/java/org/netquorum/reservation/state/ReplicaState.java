@@ -39,6 +39,7 @@ import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.SnapshotHeader;
 import org.netquorum.reservation.wire.StoredHistory;
 import org.netquorum.reservation.wire.StoredRecord;
+import org.netquorum.reservation.wire.StoredSharedRules;
 
 /**
  * The state of the reservation class: everything that its snapshot contains. Only decisions change
@@ -152,6 +153,10 @@ public final class ReplicaState {
 
   public ReservationIndex getIndex() {
     return store.index;
+  }
+
+  public SharedRuleStore getSharedRules() {
+    return store.sharedRules;
   }
 
   /** See {@link StateMachine#skipLostIdentifiers}. */
@@ -363,7 +368,7 @@ public final class ReplicaState {
 
   /** See {@link RequestHistory#dependsOnLoggedTime}. */
   public boolean dependsOnLoggedTime() {
-    return history.dependsOnLoggedTime();
+    return history.dependsOnLoggedTime() || store.sharedRules.dependsOnLoggedTime();
   }
 
   /** Returns why {@code chunk} must be refused now, or null. Changes nothing. */
@@ -457,6 +462,8 @@ public final class ReplicaState {
     int[] linkCursors = store.linkLabels.copyCursors();
     int[] bindingCursors = store.bindingLabels.copyCursors();
     Supplier<StoredHistory> capturedHistory = history.capture();
+    Supplier<StoredSharedRules> sharedRules =
+        store.sharedRules.captureRules(inventory.getSwitchCount());
     long[] cancelledKeys = cancelledReserves.copyKeys();
     SnapshotHeader.Builder header =
         SnapshotHeader.newBuilder()
@@ -483,6 +490,7 @@ public final class ReplicaState {
             .addAllBindingLabelCursors(IntList.of(bindingCursors))
             .setHistory(capturedHistory.get())
             .addAllCancelledReserves(LongList.of(cancelledKeys))
+            .setSharedRules(sharedRules.get())
             .setRecordCount(recordCount);
         lostLabels.writeHeader(header);
         CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
@@ -522,6 +530,7 @@ public final class ReplicaState {
     store.bindingLabels.setInitialCursor(header.getInitialBindingLabelCursor());
     store.lostLabels.readHeader(header);
     header.getLearnedLimitsList().forEach(getBookings().getTables()::setLearnedLimit);
+    store.sharedRules.loadRules(getBookings().getTables(), header.getSharedRules());
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
     timeMillis = header.getTimeMillis();

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.SharedRuleTable;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -112,6 +114,20 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
           }
 
           @Override
+          public void onSharedRuleAdded(LabelRule rule) {
+            for (int position = 0; position < listeners.size(); position++) {
+              listeners.get(position).onSharedRuleAdded(rule);
+            }
+          }
+
+          @Override
+          public void onSharedRuleRemoved(LabelRule rule) {
+            for (int position = 0; position < listeners.size(); position++) {
+              listeners.get(position).onSharedRuleRemoved(rule);
+            }
+          }
+
+          @Override
           public void onInventoryChanged(Inventory inventory) {
             listeners.forEach(listener -> listener.onInventoryChanged(inventory));
           }
@@ -186,6 +202,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public ReservationIndex getIndex() {
     return state.getIndex();
+  }
+
+  @Override
+  public SharedRuleTable getSharedRules() {
+    return state.getSharedRules();
   }
 
   /** Returns the records with a path across one of the directed {@code links}, in slot order. */

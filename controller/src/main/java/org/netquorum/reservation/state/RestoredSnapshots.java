@@ -32,6 +32,11 @@ public final class RestoredSnapshots {
         .setInitialBindingLabelCursor(
             LabelAllocator.advanceInitialCursor(
                 header.getInitialBindingLabelCursor(), RecordStore.BINDING_LABEL_COUNT, seed))
+        .setSharedRules(
+            header.getSharedRules().toBuilder()
+                .setPendingStepCount(
+                    header.getSharedRules().getPendingStepCount()
+                        + LabelAllocator.computeSkippedCount(seed)))
         .clearLinkLabelCursors()
         .addAllLinkLabelCursors(
             advanceCursors(header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, seed))

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
@@ -49,6 +50,15 @@ public final class StateSize {
     copy.overlapBytes = overlapBytes;
     copy.ingressBytesBySwitch = ingressBytesBySwitch.clone();
     return copy;
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchSources(IntArrayList sources) {
+    long sum = 0;
+    for (int index = 0; index < sources.size(); index++) {
+      sum += getIngressBytes(sources.getInt(index));
+    }
+    return sum;
   }
 
   int getDownCount() {

@@ -14,9 +14,10 @@ import org.netquorum.reservation.wire.LearnedLimit;
 /**
  * The rules and meters booked on each switch of one inventory version (journal/booked-entries.md).
  *
- * <p>A leg books a rule per hop of each path, an ingress rule, a meter, and a second meter while it
- * has several paths. Until its release it books an egress rule even without a path. So once its old
- * paths are retired, a {@code DOWN} record needs no further entry at either end, and no restoration
+ * <p>A shared rule is booked once. A leg books a rule per hop of each path without segments, an
+ * ingress rule, a meter, and a second meter while it has several paths. Unless its newest path has
+ * segments, it keeps an egress rule until its release, even without a path. So once its old paths
+ * are retired, a {@code DOWN} record holds no entry that it cannot use again, and no restoration
  * waits for another one.
  *
  * <p>Threads use it as they use {@link LinkBookings}.
@@ -177,7 +178,7 @@ public final class TableBookings {
         path = record.findNextPath(role, record.getNextPath(path))) {
       pathCount++;
       boolean isRetiring = !record.isCurrentPath(path);
-      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+      for (int hop = 0; hop < record.getLinkLabelCount(path); hop++) {
         int target = inventory.getTarget(record.getLink(path, hop));
         if (target == egress) {
           egressRuleCount++;
@@ -186,7 +187,7 @@ public final class TableBookings {
         }
       }
     }
-    if (!isReleased) {
+    if (!isReleased && !record.sharesEgress(role)) {
       addEntries(egress, TableKind.RULES, sign, /* areRetiring= */ false);
       egressRuleCount = Math.max(0, egressRuleCount - 1);
     }
@@ -194,6 +195,21 @@ public final class TableBookings {
     addEntries(ingress, TableKind.RULES, sign, isReleased);
     addEntries(ingress, TableKind.METERS, sign, isReleased);
     addEntries(ingress, TableKind.METERS, pathCount > 1 ? sign : 0, /* areRetiring= */ true);
+  }
+
+  /** See {@link BlockPrefetcher}. */
+  long prefetchSwitch(int switchIndex) {
+    return values[getOffset(switchIndex, TableKind.RULES)];
+  }
+
+  /** Books a shared rule without references if {@code sign} is 1, and frees one if it is -1. */
+  void addSharedRule(int switchIndex, int sign) {
+    addEntries(switchIndex, TableKind.RULES, sign, /* areRetiring= */ true);
+  }
+
+  /** Counts a booked shared rule as retiring if {@code sign} is 1, and as current if it is -1. */
+  void addRetiringRule(int switchIndex, int sign) {
+    values[getOffset(switchIndex, TableKind.RULES) + RETIRING] += sign;
   }
 
   private void addEntries(int switchIndex, TableKind kind, int count, boolean areRetiring) {

@@ -116,6 +116,7 @@ public final class WireValues {
             .setRevision(record.revision())
             .setConfirmedRevision(record.legs().getFirst().confirmedRevision())
             .addAllPaths(encodePaths(record.paths()))
+            .setSharesEgress(record.legs().getFirst().sharesEgress())
             .setReverseBindingLabel(record.reverseBindingLabel())
             .setDownReason(record.downReason().ordinal())
             .setChangedAtMillis(record.changedAtMillis())
@@ -132,6 +133,7 @@ public final class WireValues {
           StoredRecord.Leg.newBuilder()
               .setRole(leg.role().ordinal())
               .setActive(leg.isActive())
+              .setSharesEgress(leg.sharesEgress())
               .setConfirmedRevision(leg.confirmedRevision())
               .addAllPaths(encodePaths(leg.paths())));
     }
@@ -165,7 +167,8 @@ public final class WireValues {
             LegRole.FORWARD_PRIMARY,
             phase == ReservationRecord.Phase.ACTIVE,
             stored.getConfirmedRevision(),
-            paths);
+            paths,
+            stored.getSharesEgress());
     for (int index = 1; index < legs.length; index++) {
       StoredRecord.Leg leg = stored.getFurtherLegs(index - 1);
       legs[index] =
@@ -173,7 +176,8 @@ public final class WireValues {
               LegRole.ALL.get(leg.getRole()),
               leg.getActive(),
               leg.getConfirmedRevision(),
-              decodePaths(leg.getPathsList()));
+              decodePaths(leg.getPathsList()),
+              leg.getSharesEgress());
     }
     return new ReservationRecord(
         stored.getId(),

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TableKind;
@@ -37,7 +38,7 @@ class BlockFormatTest {
       01 00 03 01 0900000000000000
       01 07 01 0a 01 00 02 0610 0811 00 808020 00 0405ac02 01 0102ffffffff0f2000000300 00 02c3a9 00
       04 07 02 00
-      02 07 00 0b 02 00 01 0912 00 03 01 0813 01 050607
+      02 07 00 0b 02 00 01 0912 00 03 01 0813 01 050607 01 04 13 c180800c
       03 07 01 0c
       04 07 01
       05 08 01
@@ -97,7 +98,11 @@ class BlockFormatTest {
         List.of(
             new NewPath(LegRole.FORWARD_PRIMARY, new int[] {9}, new int[] {18}, null),
             new NewPath(
-                LegRole.REVERSE_STANDBY, new int[] {8}, new int[] {19}, new SegmentStack(5, 6, 7))),
+                LegRole.REVERSE_STANDBY,
+                new int[] {8},
+                new int[] {19},
+                new SegmentStack(5, 6, 7),
+                List.of(new NewPath.Allocation(4, 19, new LabelRule.Swap(6, 16))))),
         false);
     writer.addResize(7, 12, true);
     writer.addRelease(7, true);

@@ -68,10 +68,10 @@ class LegsTest {
 
   @Test
   void everyFieldSurvivesTheLogAndASnapshot() throws IOException {
-    SegmentStack segments = new SegmentStack(1, 7, 20);
-    createRecord(
-        new NewPath(FORWARD_PRIMARY, new int[] {0, 4}, new int[] {16, 17}, segments),
-        createPath(REVERSE_PRIMARY, 5, 1));
+    NewPath path =
+        new SegmentLabeler(state).labelPath(DEMAND, FORWARD_PRIMARY, new int[] {0, 4}, 1);
+    SegmentStack segments = path.segments();
+    createRecord(path, createPath(REVERSE_PRIMARY, 5, 1));
     ReservationRecord record =
         DecisionFixture.readSnapshot(DecisionFixture.writeSnapshot(state)).getRecord(0);
     assertEquals(DEMAND, record.demand());
