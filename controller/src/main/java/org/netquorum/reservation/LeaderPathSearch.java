@@ -51,6 +51,11 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
   }
 
   @Override
+  public int getVerifiedMtuBytes(int link) {
+    return planner.getVerifiedMtuBytes(link);
+  }
+
+  @Override
   public void recordSkippedSearch() {
     counters.increment(Counter.REPAIR_SKIPPED);
   }

@@ -104,6 +104,10 @@ public final class PathPlanner {
     return linkStates.getState(link);
   }
 
+  public int getVerifiedMtuBytes(int link) {
+    return Boolean.getBoolean("netquorum.segments") ? linkStates.getVerifiedMtuBytes(link) : 0;
+  }
+
   public PathFinder getPathFinder(Inventory inventory) {
     return pathFinders.apply(inventory);
   }

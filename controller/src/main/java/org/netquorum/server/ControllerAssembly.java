@@ -200,6 +200,7 @@ public final class ControllerAssembly {
                 reservations.getLeaderPathSearch(),
                 environment.getPool(WorkerPool.SEARCH),
                 view.getSwitchStates()));
+    admission.setMemoryBudget(reservations.getStateLimit()::getBudget);
     admission.start();
     ownership =
         new OwnershipManager(

@@ -258,6 +258,11 @@ final class ScriptedCluster {
     }
 
     @Override
+    public int getVerifiedMtuBytes(int link) {
+      return search.getVerifiedMtuBytes(link);
+    }
+
+    @Override
     public void recordSkippedSearch() {
       search.recordSkippedSearch();
     }

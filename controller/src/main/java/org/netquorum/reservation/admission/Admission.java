@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PendingProposal.Origin;
+import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ClientId;
@@ -60,6 +62,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
 
   private volatile LongPredicate tokenValidator = _ -> true;
   private volatile IntSupplier tokenCount = () -> 0;
+  private volatile Supplier<MemoryBudget> memoryBudget = () -> MemoryBudget.LARGEST;
 
   /** Null unless this controller leads. */
   private @Nullable ProposalDecider decider;
@@ -117,6 +120,11 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     tokenCount = count;
   }
 
+  /** Sets the budget of the decisions that nobody proposes. Any thread may call the supplier. */
+  public void setMemoryBudget(Supplier<MemoryBudget> budget) {
+    memoryBudget = budget;
+  }
+
   /** Registers with the log, which must not have started, and starts to receive proposals. */
   public void start() {
     blockLog.setProducer(this);
@@ -148,6 +156,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
       log.endDecision();
     }
     decider = new ProposalDecider(log, scheduler, routing, () -> tokenCount.getAsInt());
+    new PathConverter(log, scheduler, routing.pathSearch(), () -> memoryBudget.get()).start();
     onWritable();
   }
 

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,10 +29,13 @@ final class DetourRules {
   private final PathRules pathRules;
   private final PathSearch pathSearch;
 
+  /** The sizes that the last simulation read, so that its moves get the same rules in the log. */
+  private final Int2IntMap simulatedMtusBytes = new Int2IntOpenHashMap();
+
   DetourRules(DecisionLog log, PathSearch pathSearch) {
     this.log = log;
     this.pathSearch = pathSearch;
-    pathRules = new PathRules(log);
+    pathRules = new PathRules(log, this::getSimulatedMtuBytes);
   }
 
   /**
@@ -43,7 +48,10 @@ final class DetourRules {
     plan.getDetoursList().forEach(detour -> detoursBySlot.put(detour.getSlot(), detour));
 
     Inventory base = log.getState().getInventory();
-    var simulator = new RestorationSimulator(log.getState().copy(), pending.getMemoryBudget());
+    simulatedMtusBytes.clear();
+    var simulator =
+        new RestorationSimulator(
+            log.getState().copy(), pending.getMemoryBudget(), this::getSimulatedMtuBytes);
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
     List<ReservationRecord> unplanned = new ArrayList<>();
     for (ReservationRecord record : simulator.applyChange(lastChunk)) {
@@ -70,6 +78,11 @@ final class DetourRules {
     result.downRecords().addAll(searched.downRecords());
     result.downRecords().addAll(unplanned.subList(searchCount, unplanned.size()));
     return result.downRecords().isEmpty() || plan.getForce() ? result : null;
+  }
+
+  private int getSimulatedMtuBytes(int link) {
+    return simulatedMtusBytes.computeIfAbsent(
+        link, (int key) -> pathSearch.getVerifiedMtuBytes(key));
   }
 
   /** Call it right after the decision of the change that was simulated. */

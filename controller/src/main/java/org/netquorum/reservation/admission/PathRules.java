@@ -4,12 +4,14 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.NewPath;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
@@ -27,10 +29,13 @@ import org.netquorum.reservation.wire.Route;
 final class PathRules {
   private final DecisionLog log;
   private final ReplicaState state;
+  private final PathLabeler labeler;
 
-  PathRules(DecisionLog log) {
+  /** See {@link PathLabeler} for {@code verifiedMtuBytes}. */
+  PathRules(DecisionLog log, IntUnaryOperator verifiedMtuBytes) {
     this.log = log;
     state = log.getState();
+    labeler = new PathLabeler(state, verifiedMtuBytes);
   }
 
   Outcome createRecord(MemoryBudget budget, Request request, Demand demand, boolean isAwaited) {
@@ -50,8 +55,8 @@ final class PathRules {
       return Outcome.STATE_FULL;
     }
     int bindingLabel = state.findFreeBindingLabel(demand.source());
-    int[] labels = state.findFreeLabels(links);
-    if (bindingLabel < 0 || labels == null) {
+    List<NewPath> paths = labeler.labelPaths(budget, demand, links, /* isMove= */ false);
+    if (bindingLabel < 0 || paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
     if (request.getDryRun()) {
@@ -63,9 +68,9 @@ final class PathRules {
             request.getId(),
             demand,
             bindingLabel,
+            /* reverseBindingLabel= */ 0,
             request.getBandwidthMbps(),
-            links,
-            labels,
+            paths,
             isAwaited);
     return Outcome.APPLIED;
   }
@@ -87,12 +92,35 @@ final class PathRules {
     if (!budget.canAddPath(state, record, links.length)) {
       return Outcome.STATE_FULL;
     }
-    int[] labels = state.findFreeLabels(links);
-    if (labels == null) {
+    List<NewPath> paths = labeler.labelPaths(budget, record.demand(), links, /* isMove= */ true);
+    if (paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
-    log.getWriter().addMove(record.slot(), bandwidthMbps, links, labels, isAwaited);
+    log.getWriter().addMove(record.slot(), bandwidthMbps, paths, isAwaited);
     return Outcome.APPLIED;
+  }
+
+  /**
+   * Moves an active record onto its own links, if its paths then get segments exactly if {@code
+   * toSegments} is true. Returns whether it wrote that operation.
+   */
+  boolean convertRecord(MemoryBudget budget, ReservationRecord record, boolean toSegments) {
+    int[] links = record.paths().getLast().links();
+    long bandwidthMbps = record.bandwidthMbps();
+    PathRequirement path = PathRequirement.ofMove(record, bandwidthMbps);
+    if (labeler.carriesSegments(record.demand(), links) != toSegments
+        || !isValidPath(links, record.demand())
+        || SwitchShortage.findForMove(state.getBookings(), record, bandwidthMbps) != null
+        || !Arrays.stream(links).allMatch(link -> state.getBookings().canAddPath(link, path))
+        || !budget.canAddPath(state, record, links.length)) {
+      return false;
+    }
+    List<NewPath> paths = labeler.labelPaths(budget, record.demand(), links, /* isMove= */ true);
+    if (paths == null || (paths.getFirst().segments() != null) != toSegments) {
+      return false;
+    }
+    log.getWriter().addMove(record.slot(), bandwidthMbps, paths, /* isAwaited= */ false);
+    return true;
   }
 
   /** Returns {@code CONFLICT} unless every link that caused {@code refusal} is still full. */

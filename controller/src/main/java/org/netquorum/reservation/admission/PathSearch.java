@@ -24,6 +24,9 @@ public interface PathSearch {
   /** Returns whether fresh reports show each of the directed {@code links} as up. */
   boolean areLinksUp(int[] links);
 
+  /** Returns the size of the largest probe that has crossed the directed {@code link}, or 0. */
+  int getVerifiedMtuBytes(int link);
+
   /** Counts a proposal that is left to its origin because the leader's searches are too slow. */
   void recordSkippedSearch();
 }

@@ -60,6 +60,10 @@ final class PathSearchQueue {
     this.pathSearch = pathSearch;
   }
 
+  PathSearch getPathSearch() {
+    return pathSearch;
+  }
+
   /**
    * Returns false if {@code pending} gets no further search. Otherwise one of the callbacks runs
    * later on the admission thread: {@code onFailure} if {@code computation} returns null or times

@@ -65,7 +65,7 @@ final class RequestRules {
     this.refusalDeferrals = refusalDeferrals;
     this.switchStates = switchStates;
     state = log.getState();
-    pathRules = new PathRules(log);
+    pathRules = new PathRules(log, searches.getPathSearch()::getVerifiedMtuBytes);
   }
 
   /**

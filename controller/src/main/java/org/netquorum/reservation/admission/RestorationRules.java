@@ -28,7 +28,7 @@ final class RestorationRules {
     this.searches = searches;
     this.pathSearch = pathSearch;
     state = log.getState();
-    pathRules = new PathRules(log);
+    pathRules = new PathRules(log, pathSearch::getVerifiedMtuBytes);
   }
 
   void decideRestoration(PendingProposal pending) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -56,11 +57,12 @@ public final class RestorationSimulator {
   private final PathRules pathRules;
 
   /** Changes {@code copy}, which must come from {@link ReplicaState#copy}. */
-  public RestorationSimulator(ReplicaState copy, MemoryBudget budget) {
+  public RestorationSimulator(
+      ReplicaState copy, MemoryBudget budget, IntUnaryOperator verifiedMtuBytes) {
     state = copy;
     this.budget = budget;
     log = DecisionLog.createDetached(copy);
-    pathRules = new PathRules(log);
+    pathRules = new PathRules(log, verifiedMtuBytes);
   }
 
   public Inventory getInventory() {

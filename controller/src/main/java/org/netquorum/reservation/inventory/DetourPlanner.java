@@ -68,7 +68,7 @@ final class DetourPlanner {
       return;
     }
     Inventory base = copy.getInventory();
-    var simulator = new RestorationSimulator(copy, budget);
+    var simulator = new RestorationSimulator(copy, budget, planner::getVerifiedMtuBytes);
     List<ReservationRecord> broken = simulator.applyChange(chunk);
     PathPlanner changed = planner.assumeChange(base, simulator.getInventory());
     result =

@@ -51,6 +51,11 @@ public record MemoryBudget(long heapBytes) {
     return computeUsedBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
   }
 
+  /** Returns whether a path may get segments. They never take the room of longer paths. */
+  public boolean canAddSharedRules(ReplicaState state) {
+    return computeSharedRuleBytes(state) == 0 || computeFreeBytes(state) > 0;
+  }
+
   /** Returns false if {@code change} adds switches, links or attributes that do not fit. */
   public boolean canChangeInventory(ReplicaState state, InventoryChange change) {
     Inventory base = state.getInventory();
@@ -87,7 +92,13 @@ public record MemoryBudget(long heapBytes) {
   }
 
   private static long computeUsedBytes(ReplicaState state) {
-    return estimateInventoryBytes(state.getInventory()) + state.store.size.getHeapBytes();
+    return estimateInventoryBytes(state.getInventory())
+        + state.store.size.getHeapBytes()
+        + computeSharedRuleBytes(state);
+  }
+
+  private static long computeSharedRuleBytes(ReplicaState state) {
+    return state.store.size.computeSharedRuleBytes(state.getSharedRules().getRuleCount());
   }
 
   private static long estimateInventoryBytes(Inventory inventory) {

@@ -281,6 +281,11 @@ public final class ReplicaState {
     return prefetcher;
   }
 
+  /** Returns the highest used slot plus 1. */
+  public int getSlotLimit() {
+    return store.getSlotLimit();
+  }
+
   public int findFreeSlot() {
     return store.findFreeSlot();
   }

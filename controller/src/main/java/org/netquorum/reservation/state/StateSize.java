@@ -14,6 +14,12 @@ import org.netquorum.model.ReservationRecord;
 public final class StateSize {
   public static final long HOP_BYTES = 280;
 
+  /** A hop's rule, and its entry in two states. */
+  private static final long SHARED_RULE_BYTES = HOP_BYTES + 170;
+
+  /** The part of {@code HOP_BYTES} that a path with segments does not need: that of the rule. */
+  private static final long HOP_RULE_BYTES = 230;
+
   private static final long RECORD_BYTES = 1300;
   private static final long ID_CHARACTER_BYTES = 8;
   private static final long MATCH_BYTES = 400;
@@ -28,6 +34,7 @@ public final class StateSize {
   private int downCount;
   private long heapBytes;
   private long overlapBytes;
+  private long sharedHopCount;
   private long[] ingressBytesBySwitch = LongArrays.EMPTY_ARRAY;
 
   public static long estimateRecordBytes(int idLength, boolean hasMatch, int hopCount) {
@@ -48,6 +55,7 @@ public final class StateSize {
     copy.downCount = downCount;
     copy.heapBytes = heapBytes;
     copy.overlapBytes = overlapBytes;
+    copy.sharedHopCount = sharedHopCount;
     copy.ingressBytesBySwitch = ingressBytesBySwitch.clone();
     return copy;
   }
@@ -72,6 +80,14 @@ public final class StateSize {
   /** Includes the last path of each {@code DOWN} record, so that it can always get one as long. */
   public long getHeapBytes() {
     return heapBytes;
+  }
+
+  /**
+   * Returns what {@code ruleCount} shared rules need beyond {@link #getHeapBytes}, which has room
+   * for a rule at every hop. It is 0 once a rule serves two hops on average.
+   */
+  long computeSharedRuleBytes(int ruleCount) {
+    return Math.max(0, SHARED_RULE_BYTES * ruleCount - HOP_RULE_BYTES * sharedHopCount);
   }
 
   /** Returns the part of {@link #getHeapBytes} for the paths besides each leg's longest. */
@@ -103,6 +119,11 @@ public final class StateSize {
     }
     heapBytes += sign * (pathlessBytes + HOP_BYTES * Math.max(hopCount, record.getLastHopCount()));
     overlapBytes += sign * HOP_BYTES * (hopCount - sumLongestPaths(record));
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      sharedHopCount += record.hasSegments(path) ? sign * record.getHopCount(path) : 0;
+    }
     ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);
     ingressBytesBySwitch[record.getSource()] +=
         sign * (pathlessBytes + INGRESS_HOP_BYTES * hopCount);

@@ -1,0 +1,148 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SegmentStack;
+import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.runtime.Scheduler;
+
+/**
+ * Gives each installed path the form that its links support, for the duration of one leadership
+ * (journal/path-conversion.md). A path gets segments once all its links have passed a full-size
+ * probe, and per-hop rules again if one of them keeps failing it. A conversion is a move onto the
+ * same links, so it is make before break and needs no bandwidth.
+ */
+final class PathConverter {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int SLOTS_PER_TICK = 4096;
+  private static final int LINKS_PER_TICK = 4096;
+
+  /** With the tick, this limits conversions to about 1,000 per second. */
+  private static final int MAX_UNCONFIRMED_COUNT = 256;
+
+  /** A conversion that stays unconfirmed for this long no longer delays others. */
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A link reports no size while its owner measures it, which takes less time than this. */
+  private static final long SMALL_MTU_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record Conversion(int slot, long revision, long startNanos) {}
+
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final Scheduler scheduler;
+  private final PathSearch view;
+  private final Supplier<MemoryBudget> budget;
+  private final PathRules pathRules;
+  private final List<Conversion> unconfirmed = new ArrayList<>();
+
+  /** The links that were up and below the largest size at each visit, by the time of the first. */
+  private final Int2LongMap smallLinks = new Int2LongOpenHashMap();
+
+  /** The records on links that have been small for {@link #SMALL_MTU_NANOS}. */
+  private final BitSet slotsOnSmallLinks = new BitSet();
+
+  private int nextSlot;
+  private int nextLink;
+
+  PathConverter(
+      DecisionLog log, Scheduler scheduler, PathSearch view, Supplier<MemoryBudget> budget) {
+    this.log = log;
+    this.scheduler = scheduler;
+    this.view = view;
+    this.budget = budget;
+    state = log.getState();
+    pathRules = new PathRules(log, view::getVerifiedMtuBytes);
+  }
+
+  void start() {
+    scheduler.schedule(
+        TICK_NANOS,
+        () -> {
+          if (!log.isClosed()) {
+            runTick();
+            start();
+          }
+        });
+  }
+
+  private void runTick() {
+    long nowNanos = scheduler.getNanos();
+    unconfirmed.removeIf(conversion -> {
+      EncodedRecord record = state.viewRecord(conversion.slot());
+      return record == null
+          || record.getConfirmedRevision() >= conversion.revision()
+          || nowNanos - conversion.startNanos() >= CONFIRMATION_TIMEOUT_NANOS;
+    });
+    if (slotsOnSmallLinks.isEmpty()) {
+      visitLinks(nowNanos);
+    }
+    int visitCount = 0;
+    for (int slot = slotsOnSmallLinks.nextSetBit(0);
+        slot >= 0 && canVisit(visitCount++);
+        slot = slotsOnSmallLinks.nextSetBit(slot + 1)) {
+      slotsOnSmallLinks.clear(slot);
+      convertRecord(slot, /* toSegments= */ false);
+    }
+    int slotLimit = state.getSlotLimit();
+    for (int count = 0; count < slotLimit && canVisit(count); count++) {
+      nextSlot = nextSlot < slotLimit ? nextSlot : 0;
+      convertRecord(nextSlot++, /* toSegments= */ true);
+    }
+  }
+
+  private boolean canVisit(int visitCount) {
+    return visitCount < SLOTS_PER_TICK && unconfirmed.size() < MAX_UNCONFIRMED_COUNT;
+  }
+
+  private void visitLinks(long nowNanos) {
+    int linkCount = state.getInventory().getDirectedLinkCount();
+    int largestBytes = SegmentStack.getRequiredMtuBytes(Payload.ETHERNET);
+    for (int count = Math.min(linkCount, LINKS_PER_TICK); count > 0; count--) {
+      int link = nextLink++ % linkCount;
+      nextLink %= linkCount;
+      if (view.getVerifiedMtuBytes(link) >= largestBytes || !view.areLinksUp(new int[] {link})) {
+        smallLinks.remove(link);
+      } else if (nowNanos - smallLinks.computeIfAbsent(link, (int _) -> nowNanos)
+          >= SMALL_MTU_NANOS) {
+        state.getIndex().forEachOnLink(link, slotsOnSmallLinks::set);
+      }
+    }
+  }
+
+  private void convertRecord(int slot, boolean toSegments) {
+    EncodedRecord encoded = state.viewRecord(slot);
+    if (encoded == null
+        || encoded.getPhase() != Phase.ACTIVE
+        || !encoded.isConfirmed()
+        || encoded.hasSegments(encoded.getLastPath()) == toSegments) {
+      return;
+    }
+    // The test precedes the decoding, since most per-hop paths stay so in each cycle.
+    int path = encoded.getLastPath();
+    int smallestBytes = SegmentStack.getRequiredMtuBytes(Payload.IPV4);
+    for (int hop = 0; toSegments && hop < encoded.getHopCount(path); hop++) {
+      if (view.getVerifiedMtuBytes(encoded.getLink(path, hop)) < smallestBytes) {
+        return;
+      }
+    }
+    ReservationRecord record = encoded.decode();
+    if (view.areLinksUp(record.paths().getLast().links())
+        && pathRules.convertRecord(budget.get(), record, toSegments)) {
+      log.addKey(ReservationKeys.hashId(record.id()));
+      log.endDecision();
+      unconfirmed.add(new Conversion(slot, state.getLastSequence(), scheduler.getNanos()));
+    }
+  }
+}
