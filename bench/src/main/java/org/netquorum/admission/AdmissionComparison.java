@@ -39,9 +39,11 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
         ReservationValue value = call.getReply();
         reference.addBooking(
             call.getId(),
-            value.getSource(),
-            value.getDestination(),
-            value.getMaxDelayUs(),
+            new SequentialAdmission.Demand(
+                value.getSource(),
+                value.getDestination(),
+                value.getMaxDelayUs(),
+                value.getBidirectional()),
             value.getBandwidthMbps(),
             network.getDirections(value));
         cluster.bandwidthsMbps.put(call.getId(), value.getBandwidthMbps());
@@ -69,6 +71,7 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
         0,
         network.getSwitchId(call.getDestination()),
         call.getBandwidthMbps(),
-        call.getMaxDelayUs());
+        call.getMaxDelayUs(),
+        call.getBidirectional());
   }
 }

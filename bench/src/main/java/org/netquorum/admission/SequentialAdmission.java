@@ -37,8 +37,9 @@ public final class SequentialAdmission {
         }
       };
 
-  private record Booking(
-      int source, int destination, long maxDelayMicros, long bandwidthMbps, int[] directions) {}
+  record Demand(int source, int destination, long maxDelayMicros, boolean isBidirectional) {}
+
+  private record Booking(Demand demand, long bandwidthMbps, int[] directions) {}
 
   private final NetworkIndex network;
   private final PathFinder pathFinder;
@@ -70,14 +71,8 @@ public final class SequentialAdmission {
   }
 
   /** Books a reservation on a given path. */
-  void addBooking(
-      String id,
-      int source,
-      int destination,
-      long maxDelayMicros,
-      long bandwidthMbps,
-      int[] directions) {
-    bookings.put(id, new Booking(source, destination, maxDelayMicros, bandwidthMbps, directions));
+  void addBooking(String id, Demand demand, long bandwidthMbps, int[] directions) {
+    bookings.put(id, new Booking(demand, bandwidthMbps, directions));
     addFreeCapacity(directions, -bandwidthMbps);
   }
 
@@ -88,7 +83,11 @@ public final class SequentialAdmission {
       int source = network.findSwitch(write.switchId());
       int destination = network.findSwitch(write.destination());
       boolean valid = old == null && source >= 0 && destination >= 0 && source != destination;
-      return valid ? bookPath(write, source, destination, write.maxDelayMicros()) : null;
+      return valid
+          ? bookPath(
+              write,
+              new Demand(source, destination, write.maxDelayMicros(), write.isBidirectional()))
+          : null;
     }
     if (old == null) {
       return null;
@@ -101,33 +100,28 @@ public final class SequentialAdmission {
     boolean fits =
         Arrays.stream(old.directions())
             .allMatch(direction -> freeMbps[direction] >= write.bandwidthMbps());
-    int[] moved =
-        fits ? null : bookPath(write, old.source(), old.destination(), old.maxDelayMicros());
+    int[] moved = fits ? null : bookPath(write, old.demand());
     if (moved == null) {
       long bandwidthMbps = fits ? write.bandwidthMbps() : old.bandwidthMbps();
-      addBooking(
-          write.id(),
-          old.source(),
-          old.destination(),
-          old.maxDelayMicros(),
-          bandwidthMbps,
-          old.directions());
+      addBooking(write.id(), old.demand(), bandwidthMbps, old.directions());
     }
     return fits ? old.directions() : moved;
   }
 
-  private int @Nullable [] bookPath(
-      Operation write, int source, int destination, long maxDelayMicros) {
+  private int @Nullable [] bookPath(Operation write, Demand demand) {
     PathQuery query =
         new PathQuery(
-            source,
-            destination,
-            maxDelayMicros,
-            direction -> freeMbps[direction] >= write.bandwidthMbps());
+            demand.source(),
+            demand.destination(),
+            demand.maxDelayMicros(),
+            direction ->
+                freeMbps[direction] >= write.bandwidthMbps()
+                    && (!demand.isBidirectional()
+                        || freeMbps[direction ^ 1] >= write.bandwidthMbps()));
     if (write.bandwidthMbps() > 0
-        && pathFinder.findPath(query, ALL_LINKS_UP) instanceof PathResult.Found(int[] directions)) {
-      addBooking(
-          write.id(), source, destination, maxDelayMicros, write.bandwidthMbps(), directions);
+        && pathFinder.findPath(query, ALL_LINKS_UP) instanceof PathResult.Found(int[] path)) {
+      int[] directions = demand.isBidirectional() ? NetworkIndex.appendReversePath(path) : path;
+      addBooking(write.id(), demand, write.bandwidthMbps(), directions);
       return directions;
     }
     return null;

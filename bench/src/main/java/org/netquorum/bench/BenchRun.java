@@ -260,10 +260,11 @@ public final class BenchRun {
           audit.waitUntilIdle();
         }
         monitor.finish();
-        extras.put("restoration", restorations.finish());
+        extras.put("restoration", restorations.finish(options.ruleChangesPerSecond));
         EmulatorStatus switches = emulators.getStatus();
         extras.put("rule_count", switches.getRuleCount());
         extras.put("static_rule_count", switches.getStaticRuleCount());
+        extras.put("sentinel_count", switches.getSentinelCount());
         if (!failedElements.isEmpty()) {
           failedElements.forEach(failure -> networkEvents.setElementUp(failure, true));
           networkEvents.awaitChanges();

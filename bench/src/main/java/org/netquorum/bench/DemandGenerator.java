@@ -28,6 +28,7 @@ final class DemandGenerator {
   private final List<Integer> switchesByRank;
   private final double[] cumulativeWeights;
   private final List<double[]> landmarkDelaysMicros = new ArrayList<>();
+  private final double bidirectionalShare;
   private final double meanBandwidthMbps;
 
   DemandGenerator(NetworkIndex network, WorkloadOptions options, RandomGenerator random) {
@@ -36,6 +37,7 @@ final class DemandGenerator {
     }
     this.network = network;
     this.random = random;
+    bidirectionalShare = options.bidirectionalShare;
     Graph<Integer, DefaultWeightedEdge> graph = network.createDelayGraph(_ -> true);
     Set<Integer> component =
         Collections.max(
@@ -96,7 +98,8 @@ final class DemandGenerator {
         0,
         network.getSwitchId(destination),
         drawBandwidthMbps(),
-        1 + (long) (detourMicros * random.nextDouble(1.2, 2)));
+        1 + (long) (detourMicros * random.nextDouble(1.2, 2)),
+        bidirectionalShare > 0 && random.nextDouble() < bidirectionalShare);
   }
 
   int drawSwitch() {

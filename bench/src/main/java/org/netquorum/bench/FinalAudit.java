@@ -43,7 +43,7 @@ final class FinalAudit {
 
   private static final int TRACE_BATCH_SIZE = 10_000;
 
-  private record Row(ReservationValue value, Packet packet) {}
+  private record Row(ReservationValue value, List<Packet> packets) {}
 
   private record Listing(long startMicros, long endMicros, Map<String, Row> rows) {}
 
@@ -82,6 +82,7 @@ final class FinalAudit {
                 (long) status.getDownReservationCount(),
                 (long) status.getReservationCount(),
                 switches.getRuleCount(),
+                switches.getGateCount(),
                 switches.getMeterCount());
         if (!counts.equals(previous)) {
           previous = counts;
@@ -127,7 +128,7 @@ final class FinalAudit {
   }
 
   private Row toRow(Reservation reservation) {
-    return new Row(network.toValue(reservation), EmulatorClient.createPacket(reservation));
+    return new Row(network.toValue(reservation), EmulatorClient.createPackets(reservation));
   }
 
   private void readBookingsAndSwitches(Listing reservations) {
@@ -141,12 +142,13 @@ final class FinalAudit {
     for (int offset = 0; offset < rows.size(); offset += TRACE_BATCH_SIZE) {
       List<Map.Entry<String, Row>> batch =
           rows.subList(offset, Math.min(rows.size(), offset + TRACE_BATCH_SIZE));
-      List<Trace> traces =
-          emulators.tracePackets(batch.stream().map(row -> row.getValue().packet()).toList());
+      List<List<Trace>> traces =
+          emulators.tracePacketGroups(batch.stream().map(row -> row.getValue().packets()).toList());
       for (int index = 0; index < batch.size(); index++) {
-        PacketTrace.Builder trace =
-            SwitchRecorder.toPacketTrace(network, batch.get(index).getKey(), traces.get(index));
-        auditEntries.add(Entry.newBuilder().setPacketTrace(trace.setFinal(true)));
+        for (PacketTrace trace :
+            SwitchRecorder.toPacketTraces(network, batch.get(index).getKey(), traces.get(index))) {
+          auditEntries.add(Entry.newBuilder().setPacketTrace(trace.toBuilder().setFinal(true)));
+        }
       }
     }
   }
@@ -161,6 +163,7 @@ final class FinalAudit {
                 SwitchAudit.newBuilder()
                     .setSwitch(network.findSwitch(tables.getSwitch()))
                     .setDown(!tables.getUp())
+                    .addAllGatedPorts(tables.getGatedPortsList())
                     .setRuleCount(tables.getRulesCount())
                     .setMeterCount(tables.getMetersKbpsCount())));
   }

@@ -20,10 +20,18 @@ import org.netquorum.history.wire.ReservationValue;
 
 /** The last known path of each reservation. Thread-safe. */
 final class LiveReservations {
-  /** A reservation, a packet that its ingress rule matches, and the directions of its path. */
-  record Route(String id, int source, Packet packet, int[] directions) {
+  /**
+   * A reservation and the link directions that it books.
+   *
+   * @param packets one that its ingress rule matches, and one for the reverse direction, if any
+   */
+  record Route(String id, List<Packet> packets, int[] directions) {
+    int getLinkCount() {
+      return directions.length / packets.size();
+    }
+
     Route withDirections(int[] newDirections) {
-      return new Route(id, source, packet, newDirections);
+      return new Route(id, packets, newDirections);
     }
   }
 
@@ -39,10 +47,9 @@ final class LiveReservations {
   }
 
   void putReservation(Reservation reservation, ReservationValue value) {
-    Packet packet = EmulatorClient.createPacket(reservation);
+    List<Packet> packets = EmulatorClient.createPackets(reservation);
     routes.put(
-        reservation.getId(),
-        new Route(reservation.getId(), value.getSource(), packet, network.getDirections(value)));
+        reservation.getId(), new Route(reservation.getId(), packets, network.getDirections(value)));
     recentIds.lazySet(ThreadLocalRandom.current().nextInt(RECENT_COUNT), reservation.getId());
   }
 

@@ -94,7 +94,7 @@ final class NetworkEvents {
     int[] counts = new int[elementCount];
     int busiest = 0;
     for (Route route : reservations.getRoutes()) {
-      for (int hop = firstHop; hop < route.directions().length; hop++) {
+      for (int hop = firstHop; hop < route.getLinkCount(); hop++) {
         int element = getElement.applyAsInt(route.directions()[hop]);
         busiest = ++counts[element] > counts[busiest] ? element : busiest;
       }

@@ -18,7 +18,8 @@ public record Operation(
     int port,
     String destination,
     long bandwidthMbps,
-    long maxDelayMicros) {
+    long maxDelayMicros,
+    boolean isBidirectional) {
   /** The lower-case names are the values of {@code op} in a trace. */
   public enum Kind {
     RESERVE,
@@ -68,11 +69,11 @@ public record Operation(
 
   static Operation createForId(
       long atMicros, Kind kind, String region, String id, long bandwidthMbps) {
-    return new Operation(atMicros, kind, region, id, "", 0, "", bandwidthMbps, 0);
+    return new Operation(atMicros, kind, region, id, "", 0, "", bandwidthMbps, 0, false);
   }
 
   static Operation createForSwitch(
       long atMicros, Kind kind, String region, String switchId, int port) {
-    return new Operation(atMicros, kind, region, "", switchId, port, "", 0, 0);
+    return new Operation(atMicros, kind, region, "", switchId, port, "", 0, 0, false);
   }
 }

@@ -128,7 +128,8 @@ final class Prober {
         0,
         network.getSwitchId(network.getTarget(direction)),
         bandwidthMbps,
-        Math.max(1, network.getLink(direction).getDelayUs() + delayMarginMicros));
+        Math.max(1, network.getLink(direction).getDelayUs() + delayMarginMicros),
+        /* isBidirectional= */ false);
   }
 
   private void sendStrongProbe(Operation operation, List<String> candidates) {

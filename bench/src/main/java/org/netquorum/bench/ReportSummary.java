@@ -36,9 +36,11 @@ public final class ReportSummary {
                 report.path("committed_ids").size()));
     if (report.has("rule_count")) {
       text.append(
-          "  %,d rules and %,d static rules%n"
+          "  %,d rules, %,d static rules and %,d sentinels%n"
               .formatted(
-                  report.path("rule_count").asLong(), report.path("static_rule_count").asLong()));
+                  report.path("rule_count").asLong(),
+                  report.path("static_rule_count").asLong(),
+                  report.path("sentinel_count").asLong()));
     }
     if (report.path("restoration").has("affected_count")) {
       text.append("  restoration %s%n".formatted(report.path("restoration")));

@@ -252,7 +252,8 @@ final class RequestSender {
       if (kind == Call.Kind.RESERVE) {
         call.setSource(network.findSwitch(operation.switchId()))
             .setDestination(network.findSwitch(operation.destination()))
-            .setMaxDelayUs(operation.maxDelayMicros());
+            .setMaxDelayUs(operation.maxDelayMicros())
+            .setBidirectional(operation.isBidirectional());
       }
       int[] pathBefore = reservations.getDirections(operation.id());
       if (reply != null && reply.value() instanceof Reservation reservation) {

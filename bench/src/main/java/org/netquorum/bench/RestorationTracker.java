@@ -4,23 +4,27 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.netquorum.bench.LiveReservations.Route;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
+import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.history.NetworkIndex;
 
 /**
- * Measures the time from a failure to the moment at which the flow cache of an affected
- * reservation's ingress switch forwards on a working path. Both times are the emulators'.
+ * Measures the time from a failure until the flow caches forward an affected reservation on a
+ * working path, in each of its directions. Both times are the emulators': the second is read from
+ * the rules of a trace, so it depends neither on which rule changed nor on when the trace is made.
  *
  * <p>The {@code on} methods are thread-safe; the others run on one thread at a time.
  */
@@ -31,6 +35,8 @@ final class RestorationTracker {
   private static final class Outage {
     private final Route route;
     private final Change failure;
+
+    /** The time of the newest ingress rule that a trace has seen. */
     private long tracedMicros;
 
     Outage(Route route, Change failure) {
@@ -43,6 +49,9 @@ final class RestorationTracker {
   /** A shard reads the ingress events from this long before to this long after a due failure. */
   private static final long FAILURE_WINDOW_MICROS = 3_000_000;
 
+  /** Per poll, the outages that are traced although their ingress rule has not changed. */
+  private static final int UNCHANGED_TRACE_COUNT = 200;
+
   private final Shard shard;
   private final EmulatorClient.EventCursor portEvents;
   private final Queue<Long> expectedFailureMicros = new ConcurrentLinkedQueue<>();
@@ -52,7 +61,8 @@ final class RestorationTracker {
   private final LiveReservations reservations;
   private final Measurements measurements;
   private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
-  private final Map<String, Outage> outages = new HashMap<>();
+  private final SequencedMap<String, Outage> outages = new LinkedHashMap<>();
+  private final RestorationFloor floor = new RestorationFloor();
   private final Int2LongOpenHashMap repairMicros = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap ingressWriteMicros = new Long2LongOpenHashMap();
   private final Long2IntOpenHashMap ingressWriteCounts = new Long2IntOpenHashMap();
@@ -91,7 +101,9 @@ final class RestorationTracker {
     changes.add(new Change(~switchIndex, up, timeMicros));
   }
 
-  /** Finds the reservations of new failures, and traces those whose ingress rule has changed. */
+  /**
+   * Finds the reservations of new failures, and traces some: first those with a new ingress rule.
+   */
   void poll() {
     // Otherwise the emulators would send the events of all shards' writes to every shard.
     if (shard.count() > 1 && outages.isEmpty() && changes.isEmpty() && !isFailureDue()) {
@@ -115,10 +127,16 @@ final class RestorationTracker {
     int outageCount = outages.size();
     outages.keySet().removeIf(id -> !reservations.containsId(id));
     counts.merge("released_count", (long) outageCount - outages.size(), Long::sum);
-    traceOutages(
-        outages.values().stream()
-            .filter(outage -> getIngressMicros(outage) > outage.tracedMicros)
-            .toList());
+    List<Outage> candidates = new ArrayList<>();
+    int unchangedCount = 0;
+    for (Outage outage : outages.values()) {
+      if (getIngressMicros(outage) > outage.tracedMicros
+          || unchangedCount++ < UNCHANGED_TRACE_COUNT) {
+        candidates.add(outage);
+      }
+    }
+    candidates.forEach(outage -> outages.putLast(outage.route.id(), outage));
+    traceOutages(candidates);
   }
 
   private boolean isFailureDue() {
@@ -143,65 +161,96 @@ final class RestorationTracker {
       if (failure != null && !outages.containsKey(route.id())) {
         outages.put(route.id(), new Outage(route, failure));
         incrementCount("affected_count");
+        if (isEndpoint(route, ~failure.element())) {
+          incrementCount("endpoint_failed_count");
+        }
       }
     }
   }
 
+  private boolean isEndpoint(Route route, int switchIndex) {
+    int[] directions = route.directions();
+    return switchIndex == network.getSource(directions[0])
+        || switchIndex == network.getTarget(directions[route.getLinkCount() - 1]);
+  }
+
   private void recordIngressEvent(Event event) {
-    long key = toIngressKey(network.findSwitch(event.getSwitch()), event.getInLabel());
+    int switchIndex = network.findSwitch(event.getSwitch());
+    long key = toIngressKey(switchIndex, event.getInLabel());
     if (event.getType() == Event.Type.RULE_ADDED) {
       ingressWriteMicros.put(key, event.getTimeUs());
-      ingressWriteCounts.addTo(key, 1);
-    } else {
+      ingressWriteCounts.addTo(toIngressKey(switchIndex, (int) event.getCookie()), 1);
+    } else if (event.getInLabel() != 0) {
       ingressWriteMicros.remove(key);
     }
   }
 
-  private static long toIngressKey(int switchIndex, int label) {
-    return (long) switchIndex << 32 | label;
+  private static long toIngressKey(int switchIndex, int value) {
+    return (long) switchIndex << 32 | Integer.toUnsignedLong(value);
   }
 
   private long getIngressMicros(Outage outage) {
-    return ingressWriteMicros.get(
-        toIngressKey(outage.route.source(), outage.route.packet().getLabel()));
+    long timeMicros = 0;
+    for (Packet packet : outage.route.packets()) {
+      long key = toIngressKey(network.findSwitch(packet.getSwitch()), packet.getLabel());
+      timeMicros = Math.max(timeMicros, ingressWriteMicros.get(key));
+    }
+    return timeMicros;
   }
 
   private void traceOutages(List<Outage> candidates) {
-    List<Trace> traces =
-        emulators.tracePackets(candidates.stream().map(outage -> outage.route.packet()).toList());
+    List<List<Trace>> traces =
+        emulators.tracePacketGroups(
+            candidates.stream().map(outage -> outage.route.packets()).toList());
     for (int index = 0; index < candidates.size(); index++) {
-      Outage outage = candidates.get(index);
-      Trace trace = traces.get(index);
-      long failureMicros = outage.failure.timeMicros();
-      TraceHop ingress = trace.getHops(0);
+      updateOutage(candidates.get(index), traces.get(index));
+    }
+  }
+
+  private void updateOutage(Outage outage, List<Trace> traces) {
+    long restoredMicros = 0;
+    for (Trace trace : traces) {
       // A trace of an older rule leaves the outage a candidate until the cache has the new one.
-      outage.tracedMicros = Math.max(outage.tracedMicros, ingress.getRuleTimeUs());
-      if (trace.getOutcome() != Trace.Outcome.DELIVERED) {
-        continue;
-      }
-      long restoredMicros =
-          Math.max(
-              ingress.getCacheTimeUs(),
-              trace.getHopsList().stream().mapToLong(TraceHop::getRuleTimeUs).max().orElseThrow());
-      outages.remove(outage.route.id());
-      reservations.updatePath(
-          outage.route.id(),
-          trace.getHopsList().stream()
-              .limit(trace.getHopsCount() - 1L)
-              .mapToInt(hop -> network.findDirection(hop.getSwitch(), hop.getOutPort()))
-              .toArray());
-      long repair = repairMicros.get(outage.failure.element());
-      if (restoredMicros <= failureMicros || (repair > failureMicros && repair < restoredMicros)) {
-        incrementCount("repaired_first_count");
-      } else {
-        incrementCount("restored_count");
-        measurements.recordSample(
-            Statistics.Metric.RESTORE,
-            failureMicros,
-            restoredMicros,
-            restoredMicros - failureMicros);
+      outage.tracedMicros = Math.max(outage.tracedMicros, trace.getHops(0).getRuleTimeUs());
+      restoredMicros = Math.max(restoredMicros, getForwardingMicros(trace));
+    }
+    if (restoredMicros == Long.MAX_VALUE) {
+      return;
+    }
+    outages.remove(outage.route.id());
+    reservations.updatePath(
+        outage.route.id(),
+        traces.stream()
+            .flatMap(trace -> trace.getHopsList().stream().limit(trace.getHopsCount() - 1L))
+            .mapToInt(hop -> network.findDirection(hop.getSwitch(), hop.getOutPort()))
+            .toArray());
+    long failureMicros = outage.failure.timeMicros();
+    long repair = repairMicros.get(outage.failure.element());
+    if (restoredMicros <= failureMicros || (repair > failureMicros && repair < restoredMicros)) {
+      incrementCount("repaired_first_count");
+    } else {
+      incrementCount("restored_count");
+      floor.addRestoration(failureMicros, traces);
+      measurements.recordSample(
+          Statistics.Metric.RESTORE, failureMicros, restoredMicros, restoredMicros - failureMicros);
+    }
+  }
+
+  /**
+   * Returns since when an active flow is delivered as in {@code trace}, or {@link Long#MAX_VALUE}.
+   * A switch that got the flow before its rule has cached the miss, until its next revalidation.
+   */
+  static long getForwardingMicros(Trace trace) {
+    if (trace.getOutcome() != Trace.Outcome.DELIVERED) {
+      return Long.MAX_VALUE;
+    }
+    long arrivalMicros = 0;
+    for (TraceHop hop : trace.getHopsList()) {
+      if (hop.getRuleTimeUs() > arrivalMicros) {
+        arrivalMicros = hop.getCacheTimeUs() == 0 ? Long.MAX_VALUE : hop.getCacheTimeUs();
       }
     }
+    return arrivalMicros;
   }
 
   private void incrementCount(String name) {
@@ -209,12 +258,13 @@ final class RestorationTracker {
   }
 
   /** Classifies the remaining outages, and returns the counts for the report. */
-  Map<String, Long> finish() {
+  Map<String, Long> finish(int ruleChangesPerSecond) {
     poll();
     traceOutages(List.copyOf(outages.values()));
     counts.put("unrestored_count", (long) outages.size());
     counts.put(
         "max_ingress_write_count", (long) ingressWriteCounts.values().intStream().max().orElse(0));
+    floor.addToReport(ruleChangesPerSecond, counts);
     return counts;
   }
 }

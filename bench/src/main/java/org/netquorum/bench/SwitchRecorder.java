@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.netquorum.bench.LiveReservations.Route;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Event;
@@ -152,14 +153,18 @@ final class SwitchRecorder {
 
   private List<Route> recordTraces(List<Route> routes, boolean recordLost) {
     long startMicros = MicrosClock.getMicros();
-    List<Trace> traces = emulators.tracePackets(routes.stream().map(Route::packet).toList());
+    List<List<Trace>> traces =
+        emulators.tracePacketGroups(routes.stream().map(Route::packets).toList());
     long endMicros = MicrosClock.getMicros();
     List<Route> lost = new ArrayList<>();
     for (int index = 0; index < routes.size(); index++) {
-      if (recordLost || convertOutcome(traces.get(index)) != PacketTrace.Outcome.NO_RULE) {
-        PacketTrace.Builder trace =
-            toPacketTrace(network, routes.get(index).id(), traces.get(index));
-        history.append(startMicros, endMicros, Entry.newBuilder().setPacketTrace(trace));
+      List<PacketTrace> results =
+          toPacketTraces(network, routes.get(index).id(), traces.get(index));
+      if (recordLost
+          || results.stream()
+              .noneMatch(trace -> trace.getOutcome() == PacketTrace.Outcome.NO_RULE)) {
+        results.forEach(trace ->
+            history.append(startMicros, endMicros, Entry.newBuilder().setPacketTrace(trace)));
       } else {
         lost.add(routes.get(index));
       }
@@ -170,13 +175,22 @@ final class SwitchRecorder {
   private static PacketTrace.Outcome convertOutcome(Trace trace) {
     return switch (trace.getOutcome()) {
       case DELIVERED -> PacketTrace.Outcome.DELIVERED;
+      case GATED -> PacketTrace.Outcome.GATED;
       case LOOP -> PacketTrace.Outcome.LOOP;
       case LINK_DOWN, SWITCH_DOWN, LOST_ON_LINK -> PacketTrace.Outcome.FAILED_ELEMENT;
       default -> PacketTrace.Outcome.NO_RULE;
     };
   }
 
-  static PacketTrace.Builder toPacketTrace(NetworkIndex network, String id, Trace trace) {
+  /** {@code traces} holds the forward direction, and then the reverse one, if any. */
+  static List<PacketTrace> toPacketTraces(NetworkIndex network, String id, List<Trace> traces) {
+    return IntStream.range(0, traces.size())
+        .mapToObj(
+            index -> toPacketTrace(network, id, traces.get(index)).setReverse(index == 1).build())
+        .toList();
+  }
+
+  private static PacketTrace.Builder toPacketTrace(NetworkIndex network, String id, Trace trace) {
     PacketTrace.Builder result =
         PacketTrace.newBuilder()
             .setId(id)
@@ -188,6 +202,9 @@ final class SwitchRecorder {
           .addOutPorts(hop.getOutPort())
           .addQueueIds(hop.getQueueId())
           .addRuleWrittenUs(hop.getRuleTimeUs());
+      for (int label : hop.getSharedLabelsList()) {
+        result.addSharedRules(network.findSwitch(hop.getSwitch())).addSharedRules(label);
+      }
     }
     return result;
   }

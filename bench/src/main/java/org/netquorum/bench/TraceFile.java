@@ -64,8 +64,9 @@ final class TraceFile implements Workload, Closeable {
     line.put("destination", operation.destination());
     line.put("bandwidth_mbps", operation.bandwidthMbps());
     line.put("max_delay_us", operation.maxDelayMicros());
+    line.put("bidirectional", operation.isBidirectional());
     line.put("region", operation.region());
-    line.values().removeIf(value -> value.equals("") || value.equals(0L));
+    line.values().removeIf(value -> value.equals("") || value.equals(0L) || value.equals(false));
     line.put("at_ms", operation.atMicros() / 1e3);
     return line;
   }
@@ -130,7 +131,8 @@ final class TraceFile implements Workload, Closeable {
               0,
               getText(line, "destination"),
               getInteger(line, "bandwidth_mbps"),
-              getInteger(line, "max_delay_us"));
+              getInteger(line, "max_delay_us"),
+              false);
       case RESIZE ->
           Operation.createForId(
               atMicros, kind, region, getText(line, "id"), getInteger(line, "bandwidth_mbps"));

@@ -70,6 +70,8 @@ public final class WorkloadOptions {
       description = "Default: the mean at which the busiest endpoints' links fill.")
   @Nullable Double meanBandwidthMbps;
 
+  double bidirectionalShare;
+
   @Option(
       names = "--id-prefix",
       description = "Concurrent bench processes need disjoint prefixes. Default: ${DEFAULT-VALUE}.")
@@ -87,6 +89,10 @@ public final class WorkloadOptions {
       throw new IllegalArgumentException(
           "--warm-up %s, --zipf %s and --preload %s must not be negative"
               .formatted(warmUpSeconds, zipfExponent, preloadCount));
+    }
+    if (!(bidirectionalShare >= 0 && bidirectionalShare <= 1)) {
+      throw new IllegalArgumentException(
+          "--bidirectional-share " + bidirectionalShare + " must be in the range 0 to 1");
     }
     Phase base =
         new Phase(

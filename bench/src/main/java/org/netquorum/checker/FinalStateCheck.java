@@ -1,7 +1,9 @@
 package org.netquorum.checker;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,25 +20,32 @@ import org.netquorum.history.wire.SwitchAudit;
 /**
  * After the run, rules, meters and bookings equal the committed paths.
  *
- * <p>Every reservation's packet follows its path, which uses one rule per switch. If a switch holds
- * no more rules than that, none is an orphan. A switch that is still down cannot retire its paths,
- * so orphan rules and retiring bandwidth are checked only if every switch is up.
+ * <p>In each direction, a reservation's packet follows its path. If a switch holds no more rules
+ * than those packets use, none is an orphan. A switch that is still down cannot retire its paths,
+ * so orphan rules, gates and retiring bandwidth are checked only if every switch is up.
  */
 final class FinalStateCheck {
+  /** The time after a repair that a gate is allowed to stay closed. */
+  private static final long GATE_OPENING_MICROS = 2_000_000;
+
+  private record Direction(String id, boolean isReverse) {}
+
   private final History history;
   private final NetworkIndex network;
+  private final Outages outages;
   private final Finding paths = new Finding("final rules equal paths", "reservations traced");
   private final Finding orphans = new Finding("final no orphan rule", "switches");
   private final Finding bookings = new Finding("final no leaked bandwidth", "link directions");
   private final Map<String, ReservationValue> reservations = new HashMap<>();
 
-  private FinalStateCheck(History history) {
+  private FinalStateCheck(History history, Outages outages) {
+    this.outages = outages;
     this.history = history;
     network = history.getNetwork();
   }
 
-  static List<Finding> check(History history) {
-    FinalStateCheck check = new FinalStateCheck(history);
+  static List<Finding> check(History history, Outages outages) {
+    FinalStateCheck check = new FinalStateCheck(history, outages);
     for (Entry footer : history.getEntries(Entry.EventCase.FOOTER)) {
       if (footer.getFooter().getSettled()) {
         check.checkAudit(footer);
@@ -68,6 +77,7 @@ final class FinalStateCheck {
     checkBookings(downSwitches.isEmpty());
     if (downSwitches.isEmpty()) {
       checkTableSizes(audits);
+      audits.forEach(audit -> checkGates(audit, footer.getStartUs()));
     }
   }
 
@@ -75,7 +85,11 @@ final class FinalStateCheck {
     for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
       PacketTrace trace = entry.getPacketTrace();
       ReservationValue value = reservations.get(trace.getId());
-      if (!trace.getFinal() || value == null || downSwitches.contains(value.getSource())) {
+      if (!trace.getFinal() || value == null) {
+        continue;
+      }
+      value = NetworkIndex.selectDirection(value, trace.getReverse());
+      if (downSwitches.contains(value.getSource())) {
         continue;
       }
       paths.addEvidence(1);
@@ -100,7 +114,7 @@ final class FinalStateCheck {
         && trace.getSwitchesCount() == hopCount
         && IntStream.range(0, hopCount)
             .allMatch(hop -> trace.getSwitches(hop) == value.getHops(3 * hop))
-        && IntStream.range(0, hopCount - 1)
+        && IntStream.range(0, hopCount)
             .allMatch(hop -> trace.getOutPorts(hop) == value.getHops(3 * hop + 2));
   }
 
@@ -131,17 +145,55 @@ final class FinalStateCheck {
     }
   }
 
+  /** A gate that stays closed on a working link takes that link out of service. */
+  private void checkGates(SwitchAudit audit, long auditMicros) {
+    for (int port : audit.getGatedPortsList()) {
+      int direction = network.findDirection(audit.getSwitch(), port);
+      if (direction != NetworkIndex.UNKNOWN
+          && outages.findPortVersion(
+                  direction, /* up= */ false, 0, auditMicros - GATE_OPENING_MICROS, auditMicros)
+              == Outages.NO_VERSION) {
+        orphans.addViolation(
+            "%s is gated although its link is up", network.formatDirection(direction));
+      }
+    }
+  }
+
+  /** Adds each shared rule of the final traces once, and returns the paths that use them. */
+  private Set<Direction> countSharedRules(int[] ruleCounts) {
+    Set<Direction> segmentPaths = new HashSet<>();
+    LongOpenHashSet rules = new LongOpenHashSet();
+    for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
+      PacketTrace trace = entry.getPacketTrace();
+      if (!trace.getFinal() || trace.getSharedRulesCount() == 0) {
+        continue;
+      }
+      segmentPaths.add(new Direction(trace.getId(), trace.getReverse()));
+      for (int offset = 0; offset < trace.getSharedRulesCount(); offset += 2) {
+        int switchIndex = trace.getSharedRules(offset);
+        if (rules.add((long) switchIndex << 32 | trace.getSharedRules(offset + 1))) {
+          ruleCounts[switchIndex]++;
+        }
+      }
+    }
+    return segmentPaths;
+  }
+
   private void checkTableSizes(List<SwitchAudit> audits) {
     int[] ruleCounts = new int[network.getSwitchCount()];
     int[] meterCounts = new int[network.getSwitchCount()];
-    for (ReservationValue value : reservations.values()) {
-      ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
-      if (value.getHopsCount() > 0) {
-        meterCounts[value.getSource()]++;
-        Arrays.stream(network.getDirections(value))
-            .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
+    Set<Direction> segmentPaths = countSharedRules(ruleCounts);
+    reservations.forEach((id, twoWay) -> {
+      for (boolean isReverse : twoWay.getBidirectional() ? List.of(false, true) : List.of(false)) {
+        ReservationValue value = NetworkIndex.selectDirection(twoWay, isReverse);
+        ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
+        meterCounts[value.getSource()] += value.getHopsCount() > 0 ? 1 : 0;
+        if (!segmentPaths.contains(new Direction(id, isReverse))) {
+          Arrays.stream(network.getDirections(value))
+              .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
+        }
       }
-    }
+    });
     for (SwitchAudit audit : audits) {
       int index = audit.getSwitch();
       orphans.addEvidence(1);

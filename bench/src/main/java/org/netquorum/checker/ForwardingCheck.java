@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
 import org.netquorum.history.History;
+import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.PacketTrace;
@@ -36,7 +37,7 @@ final class ForwardingCheck {
 
   private final Map<RuleKey, Long> conversionMicros = new HashMap<>();
 
-  private record RuleKey(String id, long revision, int hop) {}
+  private record RuleKey(String id, long revision, boolean isReverse, int hop) {}
 
   private ForwardingCheck(History history, Outages outages) {
     upgradeMicros = findUpgradeMicros(history);
@@ -80,7 +81,7 @@ final class ForwardingCheck {
         && hasQueue(trace, hop)
         && writtenMicros
             == conversionMicros.computeIfAbsent(
-                new RuleKey(trace.getId(), Replies.getRevision(installed), hop),
+                new RuleKey(trace.getId(), Replies.getRevision(installed), trace.getReverse(), hop),
                 _ -> writtenMicros);
   }
 
@@ -138,18 +139,30 @@ final class ForwardingCheck {
 
   private void checkDelivery(Entry entry, Entry installed) {
     PacketTrace trace = entry.getPacketTrace();
-    ReservationValue value = installed.getCall().getReply();
+    ReservationValue value =
+        NetworkIndex.selectDirection(installed.getCall().getReply(), trace.getReverse());
     int lastSwitch =
         trace.getSwitchesCount() == 0 ? value.getSource() : trace.getSwitchesList().getLast();
     blackHoles.addEvidence(1);
     if (trace.getOutcome() == PacketTrace.Outcome.DELIVERED
-        && lastSwitch != value.getDestination()) {
-      blackHoles.addViolation("%s leaves at the wrong switch", formatTrace(entry));
+        && (lastSwitch != value.getDestination()
+            || !trace.getOutPortsList().getLast().equals(value.getHopsList().getLast()))) {
+      blackHoles.addViolation("%s leaves at the wrong switch or port", formatTrace(entry));
+    } else if (trace.getOutcome() == PacketTrace.Outcome.GATED && !hasLastLinkChanged(trace)) {
+      blackHoles.addViolation("%s is gated on a link that never failed", formatTrace(entry));
     } else if (trace.getOutcome() == PacketTrace.Outcome.NO_RULE
         && !outages.mayHaveRestarted(
             lastSwitch, entry.getStartUs() - RECONCILIATION_MICROS, entry.getEndUs())) {
       blackHoles.addViolation("%s matches no rule at its last switch", formatTrace(entry));
     }
+  }
+
+  private boolean hasLastLinkChanged(PacketTrace trace) {
+    int sender = trace.getSwitchesCount() - 2;
+    return sender >= 0
+        && outages.hasChanges(
+            history.getNetwork().findDirection(trace.getSwitches(sender), trace.getOutPorts(sender))
+                / 2);
   }
 
   /** {@link #checkRuleTimes} judges an ingress rule that was written after the reply. */
@@ -197,9 +210,10 @@ final class ForwardingCheck {
 
   private String formatTrace(Entry entry) {
     PacketTrace trace = entry.getPacketTrace();
-    return "%s at %d ms via %s"
+    return "%s%s at %d ms via %s"
         .formatted(
             trace.getId(),
+            trace.getReverse() ? " (reverse)" : "",
             (entry.getStartUs() - history.getStartMicros()) / 1000,
             trace.getSwitchesList().stream().map(history.getNetwork()::getSwitchId).toList());
   }

@@ -21,7 +21,7 @@ public final class HistoryChecker {
             () -> ViewCheck.check(history, outages, isolations),
             () -> MinorityCheck.check(history, isolations),
             () -> ForwardingCheck.check(history, outages),
-            () -> FinalStateCheck.check(history));
+            () -> FinalStateCheck.check(history, outages));
     return checks.parallelStream().map(Supplier::get).flatMap(List::stream).toList();
   }
 }

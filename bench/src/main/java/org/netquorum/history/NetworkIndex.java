@@ -94,7 +94,10 @@ public final class NetworkIndex {
     return getSwitchId(getSource(direction)) + ":" + getSourcePort(direction);
   }
 
-  /** Returns the directions of the path, without hops whose out_port the topology lacks. */
+  /**
+   * Returns the directions that the reservation books: those of its path, followed by those of its
+   * reverse path. Hops whose out_port the topology lacks are omitted.
+   */
   public int[] getDirections(ReservationValue value) {
     int[] directions = new int[Math.max(0, value.getHopsCount() / 3 - 1)];
     int count = 0;
@@ -104,7 +107,32 @@ public final class NetworkIndex {
         directions[count++] = direction;
       }
     }
-    return count == directions.length ? directions : Arrays.copyOf(directions, count);
+    directions = count == directions.length ? directions : Arrays.copyOf(directions, count);
+    return value.getBidirectional() ? appendReversePath(directions) : directions;
+  }
+
+  public static int[] appendReversePath(int[] directions) {
+    int[] result = Arrays.copyOf(directions, 2 * directions.length);
+    for (int hop = 0; hop < directions.length; hop++) {
+      result[result.length - 1 - hop] = directions[hop] ^ 1;
+    }
+    return result;
+  }
+
+  /** Returns one direction of {@code value} as a one-way reservation. */
+  public static ReservationValue selectDirection(ReservationValue value, boolean isReverse) {
+    if (!value.getBidirectional()) {
+      return value;
+    }
+    ReservationValue.Builder result = value.toBuilder().setBidirectional(false);
+    if (isReverse) {
+      result.setSource(value.getDestination()).setDestination(value.getSource()).clearHops();
+      for (int offset = value.getHopsCount() - 3; offset >= 0; offset -= 3) {
+        result.addHops(value.getHops(offset));
+        result.addHops(value.getHops(offset + 2)).addHops(value.getHops(offset + 1));
+      }
+    }
+    return result.build();
   }
 
   /**

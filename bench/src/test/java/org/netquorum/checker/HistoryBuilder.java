@@ -171,7 +171,7 @@ final class HistoryBuilder {
     for (int hop = 0; hop < hopCount; hop++) {
       trace
           .addSwitches(hop)
-          .addOutPorts(2)
+          .addOutPorts(hop < 2 ? 2 : 0)
           .addQueueIds(queueId)
           .addRuleWrittenUs(ruleWrittenMillis * 1000);
     }
@@ -186,9 +186,37 @@ final class HistoryBuilder {
             .setOutcome(PacketTrace.Outcome.DELIVERED)
             .setIngressCachedUs(ingressCachedMillis * 1000);
     for (int hop = 0; hop < 3; hop++) {
-      trace.addSwitches(hop).addOutPorts(2).addQueueIds(1).addRuleWrittenUs(5000);
+      trace.addSwitches(hop).addOutPorts(hop < 2 ? 2 : 0).addQueueIds(1).addRuleWrittenUs(5000);
     }
     return add(time, time + 1, Entry.newBuilder().setPacketTrace(trace));
+  }
+
+  /** Adds a delivered final packet of {@code id}, which uses the shared rules of b and c. */
+  HistoryBuilder addSegmentTrace(String id, boolean isReverse, int transitLabel, int egressPort) {
+    int egress = isReverse ? 0 : 2;
+    int outPort = isReverse ? 1 : 2;
+    PacketTrace.Builder trace =
+        PacketTrace.newBuilder()
+            .setId(id)
+            .setOutcome(PacketTrace.Outcome.DELIVERED)
+            .setFinal(true)
+            .setReverse(isReverse)
+            .addAllSwitches(List.of(2 - egress, 1, egress))
+            .addAllOutPorts(List.of(outPort, outPort, egressPort))
+            .addAllSharedRules(List.of(1, transitLabel, egress, 600_000, egress, 16));
+    return add(900, 901, Entry.newBuilder().setPacketTrace(trace));
+  }
+
+  HistoryBuilder addGate(int switchIndex, int port) {
+    return add(
+        900,
+        901,
+        Entry.newBuilder()
+            .setSwitchAudit(
+                SwitchAudit.newBuilder()
+                    .setSwitch(switchIndex)
+                    .setRuleCount(1)
+                    .addGatedPorts(port)));
   }
 
   HistoryBuilder addTables(int switchIndex, int ruleCount, int meterCount) {

@@ -25,6 +25,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
 import org.netquorum.history.History;
 import org.netquorum.history.HistoryFile;
+import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.ReservationValue;
@@ -400,6 +401,72 @@ class HistoryCheckerTest {
     assertViolated(createAudited().addTables(1, 1, 1), "final no orphan rule");
     assertViolated(createAudited().addLinkRead(true, 61, 0), "final no leaked bandwidth");
     assertViolated(createAudited().addLinkRead(true, 60, 1), "final no leaked bandwidth");
+  }
+
+  private static HistoryBuilder createTwoSegmentPaths(int secondTransitLabel) {
+    return createAudited()
+        .addSuccess(1, 10, RESERVE, "q", 10, 2)
+        .addFinalRow("q", 10, 2)
+        .addSegmentTrace("r", false, 700_000, 0)
+        .addSegmentTrace("q", false, secondTransitLabel, 0);
+  }
+
+  @Test
+  void sharedRuleCountsOnce() {
+    assertValid(createTwoSegmentPaths(700_000).addTables(1, 1, 0).addTables(2, 2, 0));
+    assertValid(createTwoSegmentPaths(700_001).addTables(1, 2, 0));
+    assertViolated(createTwoSegmentPaths(700_000).addTables(1, 2, 0), "final no orphan rule");
+  }
+
+  @Test
+  void deliveryToAnotherPortIsAViolation() {
+    assertViolated(
+        createAudited().addSegmentTrace("r", false, 700_000, 9),
+        "F1 no black hole",
+        "final rules equal paths");
+  }
+
+  @Test
+  void gateOnAWorkingLinkIsAViolation() {
+    assertViolated(createAudited().addTrace(20, GATED, 2, 0), "F1 no black hole");
+    assertViolated(createAudited().addGate(1, 1), "final no orphan rule");
+    assertValid(createAudited().addLinkChange(15, false).addTrace(20, GATED, 2, 0).addGate(1, 1));
+  }
+
+  private static HistoryBuilder createTwoWay() {
+    ReservationValue value = HistoryBuilder.createValue(60, 1).setBidirectional(true).build();
+    return new HistoryBuilder()
+        .addCall(1, 10, createCall(RESERVE, "r", 60).setBidirectional(true).setReply(value))
+        .addCall(1000, 1001, createCall(Call.Kind.FINAL, "r", 60).setReply(value))
+        .setSettled(true)
+        .addSegmentTrace("r", false, 700_000, 0);
+  }
+
+  @Test
+  void reverseDirectionHasItsOwnRulesAndPath() {
+    assertValid(
+        createTwoWay()
+            .addSegmentTrace("r", true, 700_001, 0)
+            .addTables(0, 3, 1)
+            .addTables(1, 2, 0)
+            .addTables(2, 3, 1));
+    assertViolated(
+        createTwoWay().addSegmentTrace("r", true, 700_001, 9),
+        "F1 no black hole",
+        "final rules equal paths");
+  }
+
+  @Test
+  void reverseDirectionIsBooked() {
+    ReservationValue opposite =
+        NetworkIndex.selectDirection(
+            HistoryBuilder.createValue(50, 2).setBidirectional(true).build(), true);
+    Call.Builder reserve = createCall(RESERVE, "q", 50).setSource(2).setDestination(0);
+    assertViolated(
+        createTwoWay()
+            .addCall(1, 10, reserve.setReply(opposite))
+            .addCall(1000, 1001, createCall(Call.Kind.FINAL, "q", 50).setReply(opposite)),
+        "P2 capacity of held paths");
   }
 
   @Test

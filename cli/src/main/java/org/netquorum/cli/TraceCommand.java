@@ -1,8 +1,10 @@
 package org.netquorum.cli;
 
+import com.google.common.base.Joiner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.GetReservationRequest;
@@ -26,7 +28,7 @@ final class TraceCommand extends ClientCommand<Trace> {
       index = "0",
       arity = "0..1",
       paramLabel = "ID",
-      description = "Trace a packet of this reservation.")
+      description = "Trace a packet of this reservation, in each of its directions.")
   private @Nullable String reservationId;
 
   @Option(
@@ -38,8 +40,12 @@ final class TraceCommand extends ClientCommand<Trace> {
   @Option(names = "--in-port", paramLabel = "PORT", description = "Default: the LOCAL port.")
   private int inPort;
 
-  @Option(names = "--label", paramLabel = "LABEL", description = "The MPLS label. Default: none.")
-  private int label;
+  @Option(
+      names = "--label",
+      split = ",",
+      paramLabel = "LABEL",
+      description = "The MPLS labels, top first. Default: none.")
+  private List<Integer> labels = new ArrayList<>();
 
   @Option(names = "--vlan", paramLabel = "VLAN", description = "Default: untagged.")
   private int vlan;
@@ -66,52 +72,69 @@ final class TraceCommand extends ClientCommand<Trace> {
       throw new IllegalArgumentException(
           "--directory is required, since cluster.json lists the emulators");
     }
-    Packet packet = createPacket(client).toBuilder().setCached(cached).build();
+    List<Packet> packets =
+        createPackets(client).stream()
+            .map(packet -> packet.toBuilder().setCached(cached).build())
+            .toList();
     try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
-      return emulators.tracePackets(List.of(packet)).getFirst();
+      List<Trace> traces = emulators.tracePackets(packets);
+      return traces.size() == 1
+          ? traces.getFirst()
+          : traces.getFirst().toBuilder().setReverse(traces.getLast()).build();
     }
   }
 
   @Override
   void printResponse(Trace trace, PrintWriter output) {
-    Table table = new Table("SWITCH", "IN_PORT", "IN_LABEL", "OUT_PORT", "OUT_LABEL", "METER_KBPS");
+    Table table =
+        new Table(
+            "SWITCH", "IN_PORT", "IN_LABEL", "OUT_PORT", "OUT_LABEL", "METER_KBPS", "OUT_VLAN");
     for (TraceHop hop : trace.getHopsList()) {
       table.addRow(
           hop.getSwitch(),
           formatValue(hop.getInPort(), "LOCAL"),
-          formatValue(hop.getInLabel(), ""),
+          Joiner.on(',').join(hop.getInLabelsList()),
           formatValue(hop.getOutPort(), hop.getRuleTimeUs() == 0 ? "" : "LOCAL"),
-          formatValue(hop.getOutLabel(), ""),
-          formatValue((int) hop.getMeterKbps(), ""));
+          Joiner.on(',').join(hop.getOutLabelsList()),
+          formatValue((int) hop.getMeterKbps(), ""),
+          formatValue(hop.getOutVlan(), ""));
     }
     table.print(output);
     output.println(
         trace.getOutcome() + " at " + Table.escapeText(trace.getHopsList().getLast().getSwitch()));
+    if (trace.hasReverse()) {
+      output.println();
+      printResponse(trace.getReverse(), output);
+    }
   }
 
   @Override
   int getExitCode(Trace trace) {
-    return trace.getOutcome() == Trace.Outcome.DELIVERED ? 0 : 1;
+    if (trace.getOutcome() != Trace.Outcome.DELIVERED) {
+      return 1;
+    }
+    return trace.hasReverse() ? getExitCode(trace.getReverse()) : 0;
   }
 
-  private Packet createPacket(NetquorumClient client) {
+  private List<Packet> createPackets(NetquorumClient client) {
     Packet fields =
         Packet.newBuilder()
             .setInPort(inPort)
-            .setLabel(label)
+            .setLabel(labels.isEmpty() ? 0 : labels.getFirst())
+            .addAllInnerLabels(labels.stream().skip(1).toList())
             .setVlan(vlan)
             .setIpv4Source(EmulatorClient.parseIpv4(source))
             .setIpv4Destination(EmulatorClient.parseIpv4(destination))
             .build();
     if (reservationId != null && switchId == null && fields.equals(Packet.getDefaultInstance())) {
-      return EmulatorClient.createPacket(
+      return EmulatorClient.createPackets(
           client.getReservation(GetReservationRequest.newBuilder().setId(reservationId).build()));
     }
     if (reservationId != null || switchId == null) {
       throw new IllegalArgumentException(
           "pass either a reservation ID, or --switch with the packet's fields");
     }
-    return fields.toBuilder().setSwitch(switchId).build();
+    return List.of(fields.toBuilder().setSwitch(switchId).build());
   }
 
   private static String formatValue(int value, String zeroText) {

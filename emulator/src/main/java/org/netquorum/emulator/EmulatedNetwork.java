@@ -141,9 +141,10 @@ final class EmulatedNetwork {
           .setMasteredSwitchCount(
               status.getMasteredSwitchCount() + (device.findMaster() == null ? 0 : 1))
           .setConnectionCount(status.getConnectionCount() + device.connections.size())
-          .setRuleCount(
-              status.getRuleCount() + device.model.getRuleCount() - device.getStaticRuleCount())
-          .setStaticRuleCount(status.getStaticRuleCount() + device.getStaticRuleCount())
+          .setRuleCount(status.getRuleCount() + device.getRuleCount(RuleKind.PATH))
+          .setStaticRuleCount(status.getStaticRuleCount() + device.getRuleCount(RuleKind.STATIC))
+          .setSentinelCount(status.getSentinelCount() + device.getRuleCount(RuleKind.SENTINEL))
+          .setGateCount(status.getGateCount() + device.getRuleCount(RuleKind.GATE))
           .setMeterCount(status.getMeterCount() + device.model.getMeterCount());
     }
     return status.build();

@@ -1,7 +1,10 @@
 package org.netquorum.emulator;
 
+import static org.netquorum.emulator.RuleKind.FOREIGN_COOKIE;
+
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +27,6 @@ import org.netquorum.switchmodel.SwitchModel;
 
 /** The state of one switch: tables, connections and roles. */
 final class EmulatedSwitch implements SwitchHost {
-  private static final long FOREIGN_COOKIE = 0;
   private static final int MAX_EXTRA_FLOW_COUNT = 1_000_000;
 
   /** An idle switch saves the permits of this time. */
@@ -54,7 +56,7 @@ final class EmulatedSwitch implements SwitchHost {
   private @Nullable ControllerConnection writer;
 
   private boolean hasChangedRule;
-  private int staticRuleCount;
+  private final int[] ruleCountsByKind = new int[RuleKind.values().length];
   private boolean hasGeneration;
   private long generation = -1;
   private long nextChangeNanos = System.nanoTime();
@@ -216,14 +218,14 @@ final class EmulatedSwitch implements SwitchHost {
 
   @Override
   public void onRuleAdded(FlowRule rule) {
-    staticRuleCount += isStaticRule(rule) ? 1 : 0;
+    ruleCountsByKind[RuleKind.classifyRule(rule).ordinal()]++;
     network.traffic.addRule(this, rule);
     recordRule(Event.Type.RULE_ADDED, rule);
   }
 
   @Override
   public void onRuleRemoved(FlowRule rule, boolean isReplaced) {
-    staticRuleCount -= isStaticRule(rule) ? 1 : 0;
+    ruleCountsByKind[RuleKind.classifyRule(rule).ordinal()]--;
     network.traffic.removeRule(this, rule);
     if (!isReplaced) {
       recordRule(Event.Type.RULE_DELETED, rule);
@@ -240,14 +242,8 @@ final class EmulatedSwitch implements SwitchHost {
     network.traffic.markAllFlows(this);
   }
 
-  int getStaticRuleCount() {
-    return staticRuleCount;
-  }
-
-  private static boolean isStaticRule(FlowRule rule) {
-    return rule.cookie != FOREIGN_COOKIE
-        && !rule.match.hasField(Field.MPLS_LABEL)
-        && rule.match.getValue(Field.ETHER_TYPE) != OpenFlow.ETHER_TYPE_IPV4;
+  int getRuleCount(RuleKind kind) {
+    return ruleCountsByKind[kind.ordinal()];
   }
 
   private void recordRule(Event.Type type, FlowRule rule) {
@@ -263,7 +259,7 @@ final class EmulatedSwitch implements SwitchHost {
     closeConnections();
     model.listRules().forEach(rule -> network.traffic.removeRule(this, rule));
     model.clear();
-    staticRuleCount = 0;
+    Arrays.fill(ruleCountsByKind, 0);
     hasGeneration = false;
     generation = -1;
     lastWriter = null;
@@ -276,10 +272,14 @@ final class EmulatedSwitch implements SwitchHost {
             .setUp(network.isSwitchUp(index))
             .setGeneration(generation);
     for (FlowRule rule : model.listRules()) {
-      if (isStaticRule(rule)) {
-        tables.addStaticRules(RuleMessages.createMessage(rule));
-      } else {
+      RuleKind kind = RuleKind.classifyRule(rule);
+      if (kind == RuleKind.PATH) {
         tables.addRules(RuleMessages.createMessage(rule));
+      } else {
+        tables.addStaticRules(RuleMessages.createMessage(rule));
+      }
+      if (kind == RuleKind.GATE) {
+        tables.addGatedPorts((int) rule.match.getValue(Field.IN_PORT));
       }
     }
     for (int meterId : model.listMeterIds()) {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -130,6 +131,18 @@ public final class EmulatorClient implements AutoCloseable {
         .build();
   }
 
+  /** Returns {@link #createPacket}, and then a packet of the reverse direction, if there is one. */
+  public static List<Packet> createPackets(Reservation reservation) {
+    return List.of(createPacket(reservation));
+  }
+
+  /** Traces all packets in one batch, and groups the traces like the packets. */
+  public List<List<Trace>> tracePacketGroups(List<List<Packet>> groups) {
+    Iterator<Trace> traces =
+        tracePackets(groups.stream().flatMap(List::stream).toList()).iterator();
+    return groups.stream().map(group -> group.stream().map(_ -> traces.next()).toList()).toList();
+  }
+
   /** Returns the address of a literal or a prefix, or 0 for an empty string. */
   public static int parseIpv4(String text) {
     return text.isEmpty()
@@ -152,6 +165,8 @@ public final class EmulatorClient implements AutoCloseable {
           .setConnectionCount(total.getConnectionCount() + status.getConnectionCount())
           .setRuleCount(total.getRuleCount() + status.getRuleCount())
           .setStaticRuleCount(total.getStaticRuleCount() + status.getStaticRuleCount())
+          .setSentinelCount(total.getSentinelCount() + status.getSentinelCount())
+          .setGateCount(total.getGateCount() + status.getGateCount())
           .setMeterCount(total.getMeterCount() + status.getMeterCount())
           .setAcceptedCommandCount(
               total.getAcceptedCommandCount() + status.getAcceptedCommandCount())

@@ -31,6 +31,9 @@ final class PacketTracer {
               .setSwitch(inventory.getSwitch(device.index).id())
               .setInPort(encodePort(inPort))
               .setInLabel(packet.getLabel(0));
+      for (int depth = 0; depth < packet.getLabelCount(); depth++) {
+        hop.addInLabels(packet.getLabel(depth));
+      }
       if (containsArrival(trace.getHopsList(), hop.build())) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.LOOP).build();
       }
@@ -40,10 +43,16 @@ final class PacketTracer {
       if (device.ports.findLink(inPort) < 0 && !device.ports.isUp(inPort)) {
         return trace.addHops(hop).setOutcome(Trace.Outcome.PORT_DOWN).build();
       }
+      device.model.completeRounds();
       Forwarding forwarding = device.model.tracePacket(packet, lookup);
       trace.addHops(describeForwarding(hop, forwarding));
       if (forwarding.dropReason() != null) {
-        return trace.setOutcome(convertReason(forwarding.dropReason())).build();
+        boolean isGated =
+            forwarding.rules().stream()
+                .anyMatch(rule -> RuleKind.classifyRule(rule) == RuleKind.GATE);
+        return trace
+            .setOutcome(isGated ? Trace.Outcome.GATED : convertReason(forwarding.dropReason()))
+            .build();
       }
       Forwarding.Output output = forwarding.outputs().getFirst();
       PortId sender = new PortId(device.index, output.port());
@@ -76,6 +85,7 @@ final class PacketTracer {
                     .clearInnerLabels()
                     .addAllInnerLabels(packet.listLabels().stream().skip(1).toList())
                     .setVlan(packet.getVlanId())
+                    .setEncapsulated(packet.getInnerFrame() != null)
                     .setCached(false))
             .build();
       }
@@ -87,30 +97,52 @@ final class PacketTracer {
         new org.netquorum.switchmodel.Packet()
             .setField(
                 Field.IN_PORT, request.getInPort() == 0 ? OpenFlow.PORT_LOCAL : request.getInPort())
-            .setField(Field.VLAN, request.getVlan())
             .setField(Field.IPV4_SOURCE, request.getIpv4Source())
             .setField(Field.IPV4_DESTINATION, request.getIpv4Destination());
-    request.getInnerLabelsList().reversed().forEach(packet::pushLabel);
-    return request.getLabel() == 0 && packet.getLabelCount() == 0
-        ? packet
-        : packet.pushLabel(request.getLabel());
+    if (request.getEncapsulated()) {
+      packet = packet.encapsulateFrame();
+    }
+    if (request.getLabel() != 0 || request.getInnerLabelsCount() > 0) {
+      for (int depth = request.getInnerLabelsCount(); depth >= 0; depth--) {
+        int label = depth == 0 ? request.getLabel() : request.getInnerLabels(depth - 1);
+        if (request.getEncapsulated() && depth == request.getInnerLabelsCount()) {
+          packet.setField(Field.MPLS_LABEL, label);
+        } else {
+          packet.pushLabel(label);
+        }
+      }
+    }
+    return packet.setField(Field.VLAN, request.getVlan());
   }
 
-  /** The last rule decides the output; those before it only select a table. */
   private static TraceHop.Builder describeForwarding(TraceHop.Builder hop, Forwarding forwarding) {
     if (forwarding.dropReason() == Forwarding.DropReason.TABLE_MISS) {
       return hop;
     }
-    FlowRule rule = forwarding.rules().getLast();
+    FlowRule newest = null;
+    for (FlowRule rule : forwarding.rules()) {
+      if (RuleKind.classifyRule(rule) != RuleKind.PATH) {
+        continue;
+      }
+      if (rule.tableId != 0 && rule.getInLabel() != 0) {
+        hop.addSharedLabels(rule.getInLabel());
+      }
+      if (newest == null || rule.getAddedMicros() >= newest.getAddedMicros()) {
+        newest = rule;
+      }
+    }
+    FlowRule rule = newest == null ? forwarding.rules().getLast() : newest;
     hop.setCookie(rule.cookie);
     if (forwarding.outputs().isEmpty()) {
       return hop;
     }
     Forwarding.Output output = forwarding.outputs().getFirst();
+    for (int depth = 0; depth < output.packet().getLabelCount(); depth++) {
+      hop.addOutLabels(output.packet().getLabel(depth));
+    }
     Meter meter = forwarding.meter();
     return hop.setOutPort(encodePort(output.port()))
         .setOutLabel(output.packet().getLabel(0))
-        .setOutLabelCount(output.packet().getLabelCount())
         .setMeterKbps(meter == null ? 0 : meter.getRateKbps())
         .setMeterBurstKilobits(meter == null ? 0 : meter.getBucketKilobits())
         .setOutVlan(output.packet().getVlanId())

@@ -140,7 +140,7 @@ class ForwardingTest {
     assertEquals(
         List.of(3, 2, 0),
         tracePacket(createIngressPacket()).getHopsList().stream()
-            .map(TraceHop::getOutLabelCount)
+            .map(TraceHop::getOutLabelsCount)
             .toList());
   }
 
