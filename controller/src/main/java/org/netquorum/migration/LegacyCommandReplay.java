@@ -204,7 +204,7 @@ final class LegacyCommandReplay {
     for (int itemIndex = 0; itemIndex < confirmations.getSlotsCount(); itemIndex++) {
       EncodedRecord record = state.viewRecord(confirmations.getSlots(itemIndex));
       long revision = confirmations.getRevisions(itemIndex);
-      if (record != null && record.canConfirm(revision)) {
+      if (record != null && record.isUnconfirmedRevision(LegRole.FORWARD_PRIMARY, revision)) {
         writer.addConfirm(record.getSlot(), LegRole.FORWARD_PRIMARY, revision);
         applyOperations();
       }

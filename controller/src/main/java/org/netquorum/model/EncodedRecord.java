@@ -221,8 +221,17 @@ public sealed class EncodedRecord permits RecordBuffer {
     return canConfirm(LegRole.FORWARD_PRIMARY, revision);
   }
 
-  /** Returns whether {@code revision} is within the unconfirmed revisions of a leg. */
+  /**
+   * Returns whether a confirmation of {@code revision} may be logged. Without paths only the
+   * current revision shows that the ingress has stopped, since a gate may have freed them.
+   */
   public final boolean canConfirm(LegRole role, long revision) {
+    return isUnconfirmedRevision(role, revision)
+        && (revision == getRevision() || getPathCount(role) > 0);
+  }
+
+  /** Returns whether {@code revision} is within the unconfirmed revisions of a leg. */
+  public final boolean isUnconfirmedRevision(LegRole role, long revision) {
     return hasLeg(role)
         && revision >= getCreatedRevision()
         && revision > getConfirmedRevision(role)
@@ -391,6 +400,11 @@ public sealed class EncodedRecord permits RecordBuffer {
       path = findNextPath(role, getNextPath(path));
     }
     return path;
+  }
+
+  /** Returns the first link of {@code path}, or -1 if it is a current one or has no link. */
+  public final int getRetiredFirstLink(int path) {
+    return isCurrentPath(path) || getHopCount(path) == 0 ? -1 : getLink(path, 0);
   }
 
   /** Returns whether {@code path} is the last one of an active leg. */

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * retires its older paths. A released record is removed once all legs are confirmed. A resize that
  * fits the current paths changes {@code revision} and {@code bandwidthMbps} only.
  *
- * <p>If the ingress does not confirm a {@code DOWN} or released record, the first hop of each path
- * deletes its rule instead. The path is then <em>truncated</em> to its first link, and has no
- * rules.
+ * <p>If the ingress does not confirm, a {@link Gate} frees the retired paths instead, and leaves
+ * the leg unconfirmed. Release 0.3.0 instead <em>truncated</em> such a path to its first link; that
+ * path has no rules.
  *
  * <p>A path is <em>renewed</em> if a switch has lost one of its rules and refuses it, or if its
  * successor cannot be installed. It keeps its links and labels, and becomes the last path under a
@@ -145,20 +145,6 @@ public record ReservationRecord(
   /** Returns whether a resize to {@code newBandwidthMbps} succeeds even if no path fits. */
   public boolean canResizeWithoutPath(long newBandwidthMbps) {
     return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
-  }
-
-  /** Returns whether the links after the first of that path can be freed without the ingress. */
-  public boolean canTruncatePath(long pathRevision) {
-    return phase != Phase.ACTIVE
-        && paths().stream()
-            .anyMatch(path -> path.revision() == pathRevision && path.links().length > 1);
-  }
-
-  /**
-   * Returns whether the first hop of that path deletes its rule if the ingress does not confirm.
-   */
-  public boolean canStopPath(long pathRevision) {
-    return phase == Phase.RELEASED || canTruncatePath(pathRevision);
   }
 
   /** Returns the path with {@code pathRevision} if it can carry this active record, or null. */

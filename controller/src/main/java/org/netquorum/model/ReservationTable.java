@@ -67,6 +67,11 @@ public interface ReservationTable {
     return TableKind.NO_LIMIT;
   }
 
+  /** Callable from any thread. */
+  default PortGates getGates() {
+    return PortGates.NONE;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 
@@ -85,6 +90,9 @@ public interface ReservationTable {
 
     /** Follows the change of the record that last referred to the shared {@code rule}. */
     default void onSharedRuleRemoved(LabelRule rule) {}
+
+    /** Follows the changes of the records whose paths the new {@code gates} free. */
+    default void onGatesChanged(List<Gate> gates) {}
 
     /** The graph has changed. A change of attributes alone causes no call. */
     default void onInventoryChanged(Inventory inventory) {}

@@ -37,6 +37,8 @@ public enum TableKind {
     }
     return FIXED_RULE_COUNT
         + RULES_PER_LINK * inventory.getOutgoingLinks(switchIndex).length
+        // The gate of a link outlives its removal.
+        + inventory.getAllOutgoingLinks(switchIndex).length
         + SentinelBudget.countBookedEntries(inventory, switchIndex);
   }
 

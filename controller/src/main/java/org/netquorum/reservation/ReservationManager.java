@@ -11,21 +11,22 @@ import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.GateListener;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MissingRuleListener;
-import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TableLimitListener;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.installation.GateMonitor;
+import org.netquorum.reservation.installation.GateProposer;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.LostLabelProposer;
 import org.netquorum.reservation.installation.RenewalProposer;
 import org.netquorum.reservation.installation.RetirementProposer;
 import org.netquorum.reservation.installation.TableLimitProposer;
-import org.netquorum.reservation.installation.TruncationProposer;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteContext;
@@ -88,7 +89,7 @@ public final class ReservationManager {
   private final Restorer restorer;
   private final LostLabelProposer lostLabels;
   private final TableLimitProposer tableLimits;
-  private final TruncationProposer truncations;
+  private final GateProposer gateProposer;
   private final PathSearch leaderPathSearch;
 
   public ReservationManager(
@@ -128,7 +129,10 @@ public final class ReservationManager {
     stateJobs.addWindow(WorkClass.REQUEST, () -> READ_WINDOW_SIZE);
     stateLimit = new StateLimit(state, smallestHeap);
     PathPlanner planner =
-        new PathPlanner(routing.pathFinders(), routing.linkStates(), routing.switchStates());
+        new PathPlanner(
+            routing.pathFinders(),
+            GatedLinkStates.forSearches(routing.linkStates(), state::getGates),
+            routing.switchStates());
     installs = new InstallTracker(state, scheduler, routing.switchStates());
     writes =
         new WriteDispatcher(
@@ -146,19 +150,40 @@ public final class ReservationManager {
             () -> replicatedLog.getMembers().size(),
             random);
     reader = new ReservationReader(log, state);
+    gateProposer = new GateProposer(log, state, scheduler);
+    GateMonitor gateMonitor =
+        new GateMonitor(
+            state,
+            scheduler,
+            routing.linkStates(),
+            routing.switchStates(),
+            gateProposer,
+            () ->
+                replicatedLog.isReady()
+                    && replicatedLog.getLeaderId() == replicatedLog.getLocalId());
+    state.addListener(gateMonitor);
     inventoryLoader =
-        new InventoryLoader(log, state, stateLimit, planner, scheduler, backgroundPool, random);
+        new InventoryLoader(
+            log,
+            state,
+            stateLimit,
+            planner,
+            gateMonitor::hasAbandonedPath,
+            scheduler,
+            backgroundPool,
+            random);
     retirements = new RetirementProposer(log, state, scheduler);
     renewals = new RenewalProposer(log, state, scheduler);
-    truncations = new TruncationProposer(log, state);
     lostLabels = new LostLabelProposer(log, state);
     tableLimits = new TableLimitProposer(log, state);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
     state.addListener(installs);
     state.addDecisionListener(writes);
     state.addDecisionListener(inventoryLoader);
+    LinkStateTable gatedLinkStates =
+        GatedLinkStates.forExistingPaths(routing.linkStates(), state::getGates);
     PathHealth pathHealth =
-        new PathHealth(state::getBookings, routing.linkStates(), routing.switchStates());
+        new PathHealth(state::getBookings, gatedLinkStates, routing.switchStates());
     restorer =
         new Restorer(
             log,
@@ -176,7 +201,7 @@ public final class ReservationManager {
                     state,
                     scheduler,
                     stateJobs,
-                    routing.linkStates(),
+                    gatedLinkStates,
                     pathHealth,
                     health,
                     random,
@@ -255,8 +280,8 @@ public final class ReservationManager {
     return inventoryLoader;
   }
 
-  public StoppedPathListener getStoppedPathListener() {
-    return truncations;
+  public GateListener getGateListener() {
+    return gateProposer;
   }
 
   public MissingRuleListener getMissingRuleListener() {

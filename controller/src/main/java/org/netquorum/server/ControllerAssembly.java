@@ -18,6 +18,7 @@ import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.policy.CountingLog;
 import org.netquorum.policy.PolicyRunner;
+import org.netquorum.reservation.GatedLinkStates;
 import org.netquorum.reservation.MemberHeaps;
 import org.netquorum.reservation.RemovalBarrier;
 import org.netquorum.reservation.ReservationManager;
@@ -224,7 +225,7 @@ public final class ControllerAssembly {
             reservations.getTableLimitListener(),
             reservations.getMissingRuleListener(),
             reservations.getLostLabelListener(),
-            reservations.getStoppedPathListener(),
+            reservations.getGateListener(),
             ownership,
             view.getObserver(),
             view.getSwitchStates()::getConditions,
@@ -337,7 +338,7 @@ public final class ControllerAssembly {
     ReservationEncoder encoder =
         new ReservationEncoder(
             reservationState::getBookings,
-            view.getLinkStates(),
+            GatedLinkStates.forExistingPaths(view.getLinkStates(), reservationState::getGates),
             view.getSwitchStates(),
             readiness::isReady);
     LongSupplier positionOffset = WatchPositions.createOffsetSupplier(clusterId, reservationState);

@@ -17,6 +17,7 @@ import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.GateListener;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
@@ -25,7 +26,6 @@ import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
-import org.netquorum.model.StoppedPathListener;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.TableLimitListener;
@@ -76,7 +76,7 @@ public final class Southbound {
       TableLimitListener tableLimitListener,
       MissingRuleListener missingRuleListener,
       LostLabelListener lostLabelListener,
-      StoppedPathListener stoppedPathListener,
+      GateListener gateListener,
       ConnectionListener connectionListener,
       SwitchObserver observer,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
@@ -117,6 +117,7 @@ public final class Southbound {
             (switchIndex, labels) ->
                 toStateThread.execute(
                     () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
+            report -> toStateThread.execute(() -> gateListener.onGateReported(report)),
             observer,
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
             new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount),
@@ -136,8 +137,7 @@ public final class Southbound {
             toSwitchThread,
             ownedSwitches,
             sessions::onInventoryChanged,
-            ruleBudget,
-            paths -> toStateThread.execute(() -> stoppedPathListener.onPathsStopped(paths)));
+            ruleBudget);
   }
 
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */

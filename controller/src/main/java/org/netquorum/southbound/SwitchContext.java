@@ -5,6 +5,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.GateListener;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LostLabelListener;
@@ -41,6 +42,7 @@ public record SwitchContext(
     MissingRuleListener missingRuleListener,
     IntPredicate awaitsLostLabels,
     LostLabelListener lostLabelListener,
+    GateListener gateListener,
     SwitchObserver observer,
     DuplicateDetector duplicates,
     SurplusRuleLimiter surplusRules,

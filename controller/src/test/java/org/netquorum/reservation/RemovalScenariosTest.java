@@ -80,6 +80,7 @@ class RemovalScenariosTest {
     cluster.confirmsIngress = false;
     cluster.await(cluster.release("released"));
     assertEquals(List.of(0L, 0L, 100L), listBookings());
+    cluster.setReachable("c", false);
     cluster.await(removeSwitch("c", false));
     assertEquals(List.of(0L, 0L, 0L), listBookings());
     assertEquals(0, cluster.getState().getSlotLimit());
@@ -180,6 +181,7 @@ class RemovalScenariosTest {
     assertEquals(List.of(0L, 200L, 100L), listBookings());
 
     cluster.confirmsIngress = false;
+    cluster.setReachable("c", false);
     long revision = cluster.await(removeSwitch("c", true)).inventory().getRevision();
     assertNull(cluster.getState().findRecord("to"));
     assertEquals(revision, cluster.getState().getLastWriteIndex("from"));

@@ -1,10 +1,8 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -14,8 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.model.StoppedPathListener;
-import org.netquorum.model.StoppedPathListener.StoppedPath;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.inventory.InventoryUpdate;
@@ -198,31 +194,6 @@ class RestorationProgressTest {
     cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(2, getRecord(cluster, "r").paths().size());
-  }
-
-  @Test
-  void releaseWhoseIngressIsDeadFreesTheLinksBehindItsFirstHop() throws IOException {
-    ScriptedCluster cluster = new ScriptedCluster("a m 10 1", "m b 10 1");
-    reservePath(cluster, "r", "a", "b", 10, 1000);
-    long pathRevision = getRecord(cluster, "r").revision();
-    StoppedPathListener listener = cluster.replicas.getLast().manager.getStoppedPathListener();
-    cluster.confirmsIngress = false;
-    cluster.release("r");
-    cluster.advanceMillis(100);
-    listener.onPathsStopped(List.of(new StoppedPath(0, pathRevision, pathRevision)));
-    cluster.advanceMillis(100);
-    assertEquals(10, cluster.getBookedMbps(1));
-
-    long revision = cluster.getState().getRecord(0).revision();
-    listener.onPathsStopped(List.of(new StoppedPath(0, revision, pathRevision)));
-    cluster.advanceMillis(100);
-    cluster.reloadSnapshots();
-    assertEquals(List.of(10L, 0L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
-    assertFalse(cluster.getState().getRecord(0).isConfirmed());
-
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(100);
-    assertEquals(0, cluster.getBookedMbps(0));
   }
 
   private static ReservationRecord getRecord(ScriptedCluster cluster, String id) {

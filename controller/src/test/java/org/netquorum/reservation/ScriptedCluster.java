@@ -29,6 +29,8 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.Demand;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.Gate;
+import org.netquorum.model.GateListener;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
@@ -66,6 +68,9 @@ final class ScriptedCluster {
   final List<Replica> replicas = new ArrayList<>();
   final List<SentProposal> withheldProposals = new ArrayList<>();
   boolean confirmsIngress = true;
+
+  /** Whether the reachable switches confirm their part in each gate. */
+  boolean reportsGates = true;
 
   /** Whether the leader finds paths for the losers of races. Otherwise its view is stale. */
   boolean leaderRepairs;
@@ -295,6 +300,7 @@ final class ScriptedCluster {
                 task -> scheduler.schedule(leaderSearchNanos, task),
                 linkStates));
     scheduler.repeat(10_000_000, this::confirmIngresses);
+    scheduler.repeat(10_000_000, this::reportGates);
     await(loadTopology(createTopology(links)));
   }
 
@@ -386,6 +392,39 @@ final class ScriptedCluster {
             .getInstallListener()
             .onIngressConfirmed(record.slot(), record.revision());
       }
+    }
+  }
+
+  private void reportGates() {
+    if (!reportsGates) {
+      return;
+    }
+    for (Gate gate : getState().getGates().listGates()) {
+      if (!linkStates.unreachableSwitches.contains(
+          getState().getInventory().getTarget(gate.link()))) {
+        reportGate(gate, gate.needsRule() ? Gate.State.CLOSED : Gate.State.OPEN);
+      }
+      if (!linkStates.unreachableSwitches.contains(
+          getState().getInventory().getSource(gate.link()))) {
+        reportGate(gate, Gate.State.OPENING);
+      }
+    }
+  }
+
+  void reportGate(Gate gate, Gate.State reachedState) {
+    replicas
+        .getLast()
+        .manager
+        .getGateListener()
+        .onGateReported(new GateListener.Report(gate.link(), gate.number(), reachedState));
+  }
+
+  void setReachable(String switchId, boolean isReachable) {
+    int switchIndex = getState().getInventory().findSwitch(switchId);
+    if (isReachable) {
+      linkStates.unreachableSwitches.remove(switchIndex);
+    } else {
+      linkStates.unreachableSwitches.add(switchIndex);
     }
   }
 

@@ -30,7 +30,7 @@ import org.netquorum.southbound.openflow.Pipeline;
  * have 100 Mbit/s, or the slower y, whose links have 1,000.
  */
 class FullTableRecoveryTest {
-  private static final int MAX_RULE_COUNT = 22 + SentinelBudget.MIN_COUNT;
+  private static final int MAX_RULE_COUNT = 24 + SentinelBudget.MIN_COUNT;
   private static final int FIRST_LINK_OF_X = 0;
   private static final int FIRST_LINK_OF_Y = 2;
 

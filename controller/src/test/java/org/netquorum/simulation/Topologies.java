@@ -29,7 +29,7 @@ public final class Topologies {
               .count();
       node.addAccessPortsBuilder().setPort(ACCESS_PORT).setCapacityMbps(random.nextInt(80, 300));
       if (random.nextInt(4) > 0) {
-        node.setMaxRules(2 * (int) linkCount + SentinelBudget.MIN_COUNT + random.nextInt(12, 24));
+        node.setMaxRules(3 * (int) linkCount + SentinelBudget.MIN_COUNT + random.nextInt(12, 24));
       }
       if (random.nextBoolean()) {
         node.setMaxMeters(random.nextInt(2, 8));

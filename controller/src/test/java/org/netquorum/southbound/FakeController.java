@@ -20,12 +20,15 @@ import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ConnectionListener;
+import org.netquorum.model.Gate;
+import org.netquorum.model.GateListener.Report;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PortCounters;
+import org.netquorum.model.PortGates;
 import org.netquorum.model.PortState;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
@@ -34,7 +37,6 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
-import org.netquorum.model.StoppedPathListener.StoppedPath;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
@@ -78,7 +80,7 @@ public final class FakeController
   boolean partitioned;
 
   final Set<Integer> disconnectedIds = new HashSet<>();
-  final Set<StoppedPath> stoppedPaths = new HashSet<>();
+  final List<Report> gateReports = new ArrayList<>();
   final Set<Integer> unlistedSwitches = new HashSet<>();
   final Map<Integer, int[]> listedLostLabels = new HashMap<>();
 
@@ -99,6 +101,7 @@ public final class FakeController
   private Consumer<int[]> ownerListener;
   private Receiver receiver;
   private ReplicatedLog.Listener logListener;
+  private PortGates gates = PortGates.NONE;
   private int appliedIndex;
   private long appliedTerm;
   private int announcedCount;
@@ -132,7 +135,7 @@ public final class FakeController
             fixture::setLearnedLimit,
             fixture::renewPath,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
-            stoppedPaths::addAll,
+            gateReports::add,
             connectionListener,
             this,
             this::findPublishedConditions,
@@ -199,6 +202,16 @@ public final class FakeController
   void applyInventory(Inventory next) {
     inventory = next;
     tableListener.onInventoryChanged(next);
+  }
+
+  void applyGate(Gate gate) {
+    gates = gates.withGates(inventory, List.of(gate));
+    tableListener.onGatesChanged(List.of(gate));
+  }
+
+  @Override
+  public PortGates getGates() {
+    return gates;
   }
 
   void applyOwner(int switchIndex, Owner owner) {

@@ -19,7 +19,7 @@ class StaticRuleBookingTest {
 
   @ParameterizedTest
   @EnumSource
-  void admissionBooksTheStaticRulesTheSentinelsAndOneForDiscovery(Dialect dialect) {
+  void admissionBooksTheStaticRulesTheSentinelsTheGatesAndOneForDiscovery(Dialect dialect) {
     List<Inventory.Switch> switches =
         List.of(
             new Inventory.Switch("a", 1, "r"),
@@ -33,6 +33,7 @@ class StaticRuleBookingTest {
       assertEquals(
           StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size()
               + 1
+              + inventory.getOutgoingLinks(switchIndex).length
               + (dialect == Dialect.OPEN_VSWITCH ? 0 : ETHERNET_RULE_COUNT)
               + SentinelBudget.MIN_COUNT,
           TableKind.RULES.countStaticEntries(inventory, switchIndex));

@@ -158,6 +158,7 @@ final class PathRules {
     for (int link : links) {
       if (!isKnownLink(link)
           || inventory.isLinkRemoved(link)
+          || state.getGates().blocksLink(link)
           || inventory.getSource(link) != switchIndex
           || !visitedSwitches.add(switchIndex)) {
         return false;

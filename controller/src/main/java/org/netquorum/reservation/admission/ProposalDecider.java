@@ -5,7 +5,6 @@ import java.util.function.IntSupplier;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
 import org.netquorum.reservation.state.ReplicaState;
@@ -16,7 +15,6 @@ import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Route;
-import org.netquorum.reservation.wire.StoppedPaths;
 import org.netquorum.runtime.ConnectionFences;
 import org.netquorum.runtime.Scheduler;
 
@@ -28,6 +26,7 @@ final class ProposalDecider {
   private final RequestRules requestRules;
   private final RestorationRules restorationRules;
   private final InventoryChunkRules chunkRules;
+  private final GateDecider gateDecider;
 
   ProposalDecider(
       DecisionLog log, Scheduler scheduler, Admission.Routing routing, IntSupplier tokenCount) {
@@ -48,6 +47,7 @@ final class ProposalDecider {
             new RequestMemoryRules(log, scheduler, tokenCount),
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches, routing.pathSearch());
+    gateDecider = new GateDecider(log, routing.pathSearch());
     chunkRules =
         new InventoryChunkRules(
             log,
@@ -91,11 +91,7 @@ final class ProposalDecider {
       case RESTORE -> restorationRules.decideRestoration(pending);
       case CONFIRMATIONS -> decideConfirmations(pending, proposal.getConfirmations());
       case INVENTORY_CHUNK -> chunkRules.decideChunk(pending);
-      case STOPPED_PATHS ->
-          proposal
-              .getStoppedPaths()
-              .getPathsList()
-              .forEach(path -> decideTruncation(pending, path));
+      case GATES -> gateDecider.decideGates(pending, proposal.getGates());
       case LEARNED_LIMIT -> decideLearnedLimit(pending, proposal.getLearnedLimit());
       case LOST_LABELS -> decideLostLabels(pending, proposal.getLostLabels());
       case KIND_NOT_SET -> {}
@@ -121,17 +117,6 @@ final class ProposalDecider {
         }
         log.endDecision(DecisionCause.SWITCH_REPORT, pending);
       }
-    }
-  }
-
-  private void decideTruncation(PendingProposal pending, StoppedPaths.Path path) {
-    ReservationRecord record = state.getRecord(path.getSlot());
-    if (record != null
-        && record.revision() == path.getRevision()
-        && record.canTruncatePath(path.getPathRevision())) {
-      log.getWriter()
-          .addTruncatePath(path.getSlot(), LegRole.FORWARD_PRIMARY, path.getPathRevision());
-      log.endDecision(DecisionCause.SWITCH_REPORT, pending);
     }
   }
 

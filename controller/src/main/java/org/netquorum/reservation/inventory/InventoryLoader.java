@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,10 @@ public final class InventoryLoader implements DecisionListener {
   private static final long UPLOAD_MARGIN_NANOS = 10_000_000_000L;
 
   private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
+
+  /** A removal replies after this time even if a neighbor has not confirmed its gate. */
+  private static final long GATE_TIMEOUT_NANOS = 4_000_000_000L;
+
   private static final long CONFIRMATION_POLL_NANOS = 20_000_000L;
 
   private static final class Load {
@@ -77,6 +82,7 @@ public final class InventoryLoader implements DecisionListener {
     @Nullable ApiException absence;
 
     Inventory base = Inventory.EMPTY;
+    List<Integer> removedLinks = List.of();
     @Nullable DetourPlan detourPlan;
     @Nullable InventoryChunk awaitedChunk;
     int proposedBytes;
@@ -115,16 +121,19 @@ public final class InventoryLoader implements DecisionListener {
   private final ReservationStateMachine state;
   private final StateLimit stateLimit;
   private final PathPlanner planner;
+  private final IntPredicate hasAbandonedPath;
   private final Scheduler scheduler;
   private final Executor backgroundPool;
   private final RandomGenerator random;
   private @Nullable Load current;
 
+  /** {@code hasAbandonedPath} selects the directed links whose paths a removal waits for. */
   public InventoryLoader(
       ReservationLog log,
       ReservationStateMachine state,
       StateLimit stateLimit,
       PathPlanner planner,
+      IntPredicate hasAbandonedPath,
       Scheduler scheduler,
       Executor backgroundPool,
       RandomGenerator random) {
@@ -132,6 +141,7 @@ public final class InventoryLoader implements DecisionListener {
     this.state = state;
     this.stateLimit = stateLimit;
     this.planner = planner;
+    this.hasAbandonedPath = hasAbandonedPath;
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
     this.random = random;
@@ -194,6 +204,7 @@ public final class InventoryLoader implements DecisionListener {
                   InventoryChange.newBuilder()
                       .setBaseRevision(base.getRevision())
                       .addRemovedSwitches(switchIndex)
+                      .setAwaitsGates(true)
                       .setReleasesReservations(request.getReleaseReservations());
               Arrays.stream(base.getOutgoingLinks(switchIndex))
                   .forEach(link -> change.addRemovedLinks(link / 2));
@@ -346,6 +357,7 @@ public final class InventoryLoader implements DecisionListener {
 
   private void proposeChange(Load load, InventoryChange change) {
     load.isFenceOnly = change.getFenceOnly();
+    load.removedLinks = change.getRemovedLinksList();
     load.data = change.toBuilder().addAllWrittenKeys(load.writtenKeys).build().toByteString();
     proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
   }
@@ -439,10 +451,11 @@ public final class InventoryLoader implements DecisionListener {
             }
           });
     } else if (chunk.getLast()) {
-      complete(
+      completeAfterGates(
           load,
           state.getInventory(),
-          ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()));
+          ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()),
+          scheduler.getNanos() + GATE_TIMEOUT_NANOS);
     } else {
       long nowNanos = scheduler.getNanos();
       load.sizer.recordCommit(
@@ -484,6 +497,21 @@ public final class InventoryLoader implements DecisionListener {
             load.fail(InventoryErrors.createError(refusal, state));
           }
         });
+  }
+
+  private void completeAfterGates(
+      Load load, Inventory inventory, ChangeImpact impact, long deadlineNanos) {
+    if (scheduler.getNanos() < deadlineNanos
+        && load.removedLinks.stream()
+            .anyMatch(
+                link -> hasAbandonedPath.test(2 * link) || hasAbandonedPath.test(2 * link + 1))) {
+      scheduler.schedule(
+          CONFIRMATION_POLL_NANOS,
+          () -> completeAfterGates(load, inventory, impact, deadlineNanos));
+    } else {
+      // A later read must find the paths freed.
+      replyWhenVisible(load, state.getLastIndex(), () -> complete(load, inventory, impact));
+    }
   }
 
   private void complete(Load load, Inventory inventory, ChangeImpact impact) {

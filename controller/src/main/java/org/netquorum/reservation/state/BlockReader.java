@@ -22,6 +22,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
+import org.netquorum.reservation.wire.StoredGates;
 
 /**
  * A reusable cursor over the decisions of a block and their operations. The getters return the
@@ -196,7 +197,7 @@ public final class BlockReader {
         readOutcome();
       }
       case ADVANCE_TIME -> elapsedMillis = readLong();
-      case LOST_LABELS, LEARN_LIMIT -> readBytes();
+      case LOST_LABELS, LEARN_LIMIT, SET_GATES -> readBytes();
       case INVENTORY_CHUNK -> {
         originId = readInt();
         accepted = readInt() != 0;
@@ -409,6 +410,10 @@ public final class BlockReader {
 
   LearnedLimit decodeLearnedLimit() {
     return decodeMessage(LearnedLimit.parser());
+  }
+
+  StoredGates decodeGates() {
+    return decodeMessage(StoredGates.parser());
   }
 
   LostLabels decodeLostLabels() {

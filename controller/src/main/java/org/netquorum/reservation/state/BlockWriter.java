@@ -12,6 +12,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
+import org.netquorum.reservation.wire.StoredGates;
 
 /**
  * Encodes decisions in the {@link BlockFormat}, one block at a time in a reused buffer.
@@ -235,10 +236,13 @@ public final class BlockWriter {
     writeInt(outcome.ordinal());
   }
 
-  /** Frees all but the first link of a path of a record that is not {@code ACTIVE}. */
-  public void addTruncatePath(int slot, LegRole role, long pathRevision) {
-    startLegOperation(Operation.TRUNCATE_PATH, slot, role);
-    writeSequence(pathRevision);
+  /**
+   * Replaces the gates of the listed links, and frees the retired paths that they stop. An {@code
+   * OPENING} gate frees those that start on its link.
+   */
+  public void addSetGates(StoredGates gates) {
+    writeTag(Operation.SET_GATES);
+    writeBytes(gates.toByteArray());
   }
 
   /** Makes a booked path of an active leg its current one, at a new, unconfirmed revision. */

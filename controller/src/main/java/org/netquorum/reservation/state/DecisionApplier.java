@@ -1,15 +1,19 @@
 package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
 import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
+import org.netquorum.model.PortGates;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -21,7 +25,7 @@ import org.netquorum.reservation.wire.StoredSwitchAttributes;
 /**
  * Changes a {@link ReplicaState} as a decision says. It chooses nothing, and allocates memory only
  * for an inventory chunk, for a shared rule that is added or removed, or when the state grows. Only
- * a confirmation frees bandwidth or labels.
+ * a confirmation or a gate frees bandwidth or labels.
  *
  * <p>An operation that would overbook a link (P2) or break another invariant causes an {@link
  * IllegalStateException} before any listener sees it. The state is unusable afterwards.
@@ -34,6 +38,8 @@ final class DecisionApplier {
     @Override
     default void onRecordChanged(RecordChange change) {}
   }
+
+  private static final int NO_LINK = -1;
 
   private final ReplicaState state;
   private final RecordStore store;
@@ -102,6 +108,7 @@ final class DecisionApplier {
         case RENEW_PATH -> renewPath(reader.getSlot(), reader.getRole(), reader.getRevision());
         case LEARN_LIMIT ->
             store.getBookings().getTables().setLearnedLimit(reader.decodeLearnedLimit());
+        case SET_GATES -> setGates(GateCodec.decodeGates(reader.decodeGates()));
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
@@ -251,7 +258,7 @@ final class DecisionApplier {
 
   private void confirmRevision(int slot, LegRole role, long revision) {
     loadRecord(slot);
-    if (!before.canConfirm(role, revision)) {
+    if (!before.isUnconfirmedRevision(role, revision)) {
       throw new IllegalStateException("slot " + slot + " has no unconfirmed revision " + revision);
     }
     boolean isCurrent = revision == before.getRevision();
@@ -333,6 +340,54 @@ final class DecisionApplier {
     publishChange(slot, before, after);
   }
 
+  private void setGates(List<Gate> gates) {
+    state.gates = state.gates.withGates(state.getInventory(), gates);
+    for (Gate gate : gates) {
+      freeGatedPaths(gate.link(), gate.state() == Gate.State.OPENING ? gate.link() : NO_LINK);
+    }
+    observer.onGatesChanged(gates);
+  }
+
+  /** Applies {@link #removeStoppedPaths} to the records that cross {@code link}. */
+  private void freeGatedPaths(int link, int unusedLink) {
+    BitSet slots = new BitSet();
+    store.index.forEachOnLink(link, slots::set);
+    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
+      loadRecord(slot);
+      if (removeStoppedPaths(unusedLink)) {
+        after.setModifiedIndex(logIndex);
+        publishChange(slot, before, after);
+        confirmRemovedIngresses(slot, /* awaitsGates= */ true);
+      }
+    }
+  }
+
+  /**
+   * Frees the retired paths of {@code after} that a gate stops or that start on {@code unusedLink},
+   * and returns whether there were any.
+   */
+  private boolean removeStoppedPaths(int unusedLink) {
+    int pathCount = after.getPathCount();
+    for (int path = after.getFirstPath(); path < after.getLength(); ) {
+      int firstLink = after.getRetiredFirstLink(path);
+      if (firstLink >= 0
+          && (firstLink == unusedLink
+              || state.gates.findUnclosedLink(state.getInventory(), after, path)
+                  == PortGates.STOPPED)) {
+        LegRole role = after.getPathRole(path);
+        releaseLinkLabels(path, 0);
+        after.removePath(path);
+        if (after.getPathCount(role) == 0) {
+          // A leg with a confirmation and no path states that its ingress has stopped.
+          after.setConfirmedRevision(role, 0);
+        }
+      } else {
+        path = after.getNextPath(path);
+      }
+    }
+    return after.getPathCount() < pathCount;
+  }
+
   private void applyChunk(BlockReader reader) {
     InventoryChunk chunk = reader.decodeChunk();
     if (!reader.isAccepted()) {
@@ -376,6 +431,9 @@ final class DecisionApplier {
       bookings.getAccessPorts().requireWithinCapacities(inventory, attributes.getSwitchIndex());
     }
     store.setBookings(bookings);
+    if (!inventory.sharesGraph(base)) {
+      state.gates = state.gates.withGates(inventory, List.of());
+    }
     for (int link : listedLinks) {
       if (InventoryChanges.isLinkAdded(base, inventory, link)) {
         continueLabels(inventory, link);
@@ -392,7 +450,9 @@ final class DecisionApplier {
               store.findRecordsFrom(inventoryChange.getRemovedSwitchesList()),
               state.history.getMinSequence());
       store.findEndpointSlots(inventoryChange.getRemovedSwitchesList()).stream()
-          .forEach(slot -> releaseAtRemovedEndpoint(inventory, slot));
+          .forEach(slot -> releaseAtRemovedEndpoint(slot, inventoryChange.getAwaitsGates()));
+      // A removed target need not confirm its gate.
+      state.gates.listGates().forEach(gate -> freeGatedPaths(gate.link(), NO_LINK));
     }
     // Earlier releases logged no keys, and their logs must replay to their snapshots.
     if (inventoryChange.getWrittenKeysCount() == 0) {
@@ -412,7 +472,7 @@ final class DecisionApplier {
     }
   }
 
-  private void releaseAtRemovedEndpoint(Inventory inventory, int slot) {
+  private void releaseAtRemovedEndpoint(int slot, boolean awaitsGates) {
     EncodedRecord record = Objects.requireNonNull(store.viewRecord(slot, stored));
     if (record.getPhase() != Phase.RELEASED) {
       // Reads and delayed attempts of the id depend on the history entry of its last write.
@@ -426,11 +486,18 @@ final class DecisionApplier {
           Outcome.APPLIED);
       deactivateRecord(slot, Phase.RELEASED, DownReason.NONE, /* isAwaited= */ false);
     }
+    confirmRemovedIngresses(slot, awaitsGates);
+  }
+
+  /** A removed ingress may never answer, so a released leg ends once it books no link. */
+  private void confirmRemovedIngresses(int slot, boolean awaitsGates) {
     for (LegRole role : LegRole.ALL) {
       EncodedRecord released = store.viewRecord(slot, stored);
-      // The next hop deletes its rule, and so drops whatever the removed ingress still sends.
       if (released != null
-          && inventory.isSwitchRemoved(released.getIngress(role))
+          && state.getInventory().isSwitchRemoved(released.getIngress(role))
+          && (!awaitsGates
+              || released.getPathCount(role) == 0
+              || released.getSource() == released.getDestination())
           && released.canConfirm(role, released.getRevision())) {
         confirmRevision(slot, role, released.getRevision());
       }
@@ -454,6 +521,9 @@ final class DecisionApplier {
   }
 
   private void reviseRecord(boolean isAwaited, long supersededRevision) {
+    if (!state.gates.isEmpty()) {
+      removeStoppedPaths(NO_LINK);
+    }
     after.setRevision(sequence, supersededRevision);
     after.setChangedAtMillis(state.timeMillis);
     after.setModifiedIndex(logIndex);

@@ -19,11 +19,13 @@ public enum Operation {
   RESTORATION_RESULT,
   LOWER_BOOKING,
   LOST_LABELS,
+  /** Only logs of release 0.3.0 have it. */
   TRUNCATE_PATH,
   RENEW_PATH,
   CLOSE_NOTICES,
   SET_DOWN_REASON,
   MEMORY_ENTRY,
   ADVANCE_TIME,
-  LEARN_LIMIT
+  LEARN_LIMIT,
+  SET_GATES
 }

@@ -28,7 +28,9 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Gate;
 import org.netquorum.model.IdentifierFloors;
+import org.netquorum.model.PortGates;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
@@ -63,6 +65,7 @@ public final class ReplicaState {
 
   private long watchPositionOffset;
   long timeMillis;
+  volatile PortGates gates = PortGates.NONE;
   boolean areNoticesClosed = true;
   AbandonedReleases abandonedReleases = AbandonedReleases.EMPTY;
 
@@ -104,6 +107,7 @@ public final class ReplicaState {
     copy.inventoryFences.load(inventoryFences.capture());
     copy.areNoticesClosed = areNoticesClosed;
     copy.timeMillis = timeMillis;
+    copy.gates = gates;
     copy.abandonedReleases = abandonedReleases;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
@@ -151,6 +155,11 @@ public final class ReplicaState {
     return timeMillis;
   }
 
+  /** Callable from any thread. */
+  public PortGates getGates() {
+    return gates;
+  }
+
   public ReservationIndex getIndex() {
     return store.index;
   }
@@ -172,6 +181,13 @@ public final class ReplicaState {
             getInventory(), InventoryChange.getDefaultInstance(), floor, logIndex);
     store.setBookings(new LinkBookings(inventory, getBookings()));
     store.skipLostLabels(timeMicros);
+    // Lost entries may have opened a closed gate, or closed an opening one.
+    gates =
+        gates.withGates(
+            inventory,
+            gates.listGates().stream()
+                .map(gate -> new Gate(gate.link(), Gate.State.CLOSING, floor))
+                .toList());
     applier.discardConfirmations(logIndex, floor);
   }
 
@@ -482,6 +498,9 @@ public final class ReplicaState {
             .setTimeMillis(timeMillis)
             .setWatchPositionOffset(watchPositionOffset);
     abandonedReleases.writeHeader(header);
+    if (!gates.isEmpty()) {
+      header.setGates(GateCodec.encodeGates(gates.listGates()));
+    }
     ExcludedLabels lostLabels = new ExcludedLabels();
     lostLabels.copyFrom(store.lostLabels);
     return new StateMachine.Snapshot() {
@@ -539,6 +558,7 @@ public final class ReplicaState {
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
     timeMillis = header.getTimeMillis();
+    gates = gates.withGates(getInventory(), GateCodec.decodeGates(header.getGates()));
     abandonedReleases = AbandonedReleases.readHeader(header, getInventory());
     watchPositionOffset = header.getWatchPositionOffset();
     cancelledReserves.loadKeys(header.getCancelledReservesList());

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.PortGates;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
@@ -128,6 +130,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
           }
 
           @Override
+          public void onGatesChanged(List<Gate> gates) {
+            listeners.forEach(listener -> listener.onGatesChanged(gates));
+          }
+
+          @Override
           public void onInventoryChanged(Inventory inventory) {
             listeners.forEach(listener -> listener.onInventoryChanged(inventory));
           }
@@ -197,6 +204,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public @Nullable ReservationRecord getRecord(int slot) {
     return state.store.getRecord(slot);
+  }
+
+  @Override
+  public PortGates getGates() {
+    return state.getGates();
   }
 
   @Override

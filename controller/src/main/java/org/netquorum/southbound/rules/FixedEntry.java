@@ -3,6 +3,7 @@ package org.netquorum.southbound.rules;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.GateRules;
 
 /**
  * A rule that belongs to no reservation, and whose desired state is set from outside. A listed rule
@@ -25,10 +26,14 @@ class FixedEntry extends RuleEntry {
     return isChange;
   }
 
-  /** A static rule outlasts the addition of its replacement, and any other rule goes at once. */
+  /** A static rule outlasts the addition of its replacement; a gate or other rule goes at once. */
   @Override
   Deletion getDeletion() {
-    return !isClaimed() && installedRule != null && installedRule.hasCookieOf(0) && !isRetained()
+    return !isClaimed()
+            && installedRule != null
+            && installedRule.hasCookieOf(0)
+            && !GateRules.isGateKey(key)
+            && !isRetained()
         ? Deletion.AFTER_GRACE_PERIOD
         : Deletion.NONE;
   }

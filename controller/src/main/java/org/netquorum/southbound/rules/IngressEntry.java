@@ -196,7 +196,7 @@ final class IngressEntry extends RuleEntry {
     if (state.overlaps().hasRefusedNarrower() || state.hops() == HopStatus.OVERDUE) {
       reportIfRuleMissing(state);
     }
-    DesiredState desired = state.computeDesiredState();
+    DesiredState desired = table.getGates().dropIfGated(state.computeDesiredState());
     return awaitsRevalidation(state, desired.meter()) || isPaced(desired.meter())
         ? new DesiredState(desired.rule(), null, desired.fallbackRule())
         : desired;

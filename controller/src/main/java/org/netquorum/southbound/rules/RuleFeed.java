@@ -4,12 +4,15 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Gate;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
@@ -19,7 +22,6 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
-import org.netquorum.model.StoppedPathListener;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
@@ -43,7 +45,6 @@ public final class RuleFeed implements ReservationTable.Listener {
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
   private final TableRotation rotation;
-  private final FirstHopStopper firstHops;
 
   /** The owned switches whose tables are loaded. */
   private final SwitchSelection owned;
@@ -71,8 +72,7 @@ public final class RuleFeed implements ReservationTable.Listener {
       Executor toSwitchThread,
       OwnedSwitches switches,
       Runnable inventoryListener,
-      RuleBudget budget,
-      StoppedPathListener stoppedPathListener) {
+      RuleBudget budget) {
     this.scheduler = scheduler;
     this.log = log;
     this.reservations = reservations;
@@ -81,15 +81,11 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
     this.inventoryListener = inventoryListener;
-    firstHops =
-        new FirstHopStopper(
-            scheduler, log, reservations, owned, toSwitchThread, switches, stoppedPathListener);
     rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
   }
 
   public void start() {
     reservations.addListener(this);
-    firstHops.start();
     scheduler.repeat(ROTATION_PERIOD_NANOS, this::rotateTables);
     owners.addListener(changed -> Arrays.stream(changed).forEach(this::updateOwnership));
     onSnapshotLoaded();
@@ -166,10 +162,30 @@ public final class RuleFeed implements ReservationTable.Listener {
     owned.setSelected(reservations.getInventory(), switchIndex, true);
     scanning.setSelected(reservations.getInventory(), switchIndex, false);
     unscanned.set(switchIndex);
+    if (!reservations.getGates().isEmpty()) {
+      sendGates(switchIndex);
+    }
     if (!scanScheduled) {
       scanScheduled = true;
       scheduler.execute(this::startScan);
     }
+  }
+
+  @Override
+  public void onGatesChanged(List<Gate> gates) {
+    Inventory inventory = reservations.getInventory();
+    gates.stream()
+        .flatMapToInt(gate ->
+            IntStream.of(inventory.getSource(gate.link()), inventory.getTarget(gate.link())))
+        .filter(owned.switches::get)
+        .distinct()
+        .forEach(this::sendGates);
+  }
+
+  private void sendGates(int switchIndex) {
+    List<Gate> gates =
+        reservations.getGates().listGatesAt(reservations.getInventory(), switchIndex);
+    toSwitchThread.execute(() -> switches.getRules(switchIndex).setGates(gates));
   }
 
   private void trackTakeover(int switchIndex, long logIndex, int previousOwnerId) {
@@ -216,7 +232,6 @@ public final class RuleFeed implements ReservationTable.Listener {
 
   @Override
   public void onRecordChanged(RecordChange change) {
-    firstHops.onRecordChanged(change);
     if (!owned.hasChangedRule(change)) {
       return;
     }
@@ -284,14 +299,9 @@ public final class RuleFeed implements ReservationTable.Listener {
       if (!selection.incomingLinks.get(path.links()[hop])) {
         continue;
       }
-      if (hop == 0 && record.canStopPath(path.revision())) {
-        // The previous owner may have reported this rule as deleted.
-        firstHops.addSlot(record.slot());
-      } else {
-        int switchIndex = inventory.getTarget(path.links()[hop]);
-        HopRule rule = RuleLayout.getHopRule(inventory, record, path, hop);
-        toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule, priority));
-      }
+      int switchIndex = inventory.getTarget(path.links()[hop]);
+      HopRule rule = RuleLayout.getHopRule(inventory, record, path, hop);
+      toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule, priority));
     }
   }
 

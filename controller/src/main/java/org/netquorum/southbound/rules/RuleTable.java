@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Gate;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchContext;
@@ -45,7 +46,7 @@ public final class RuleTable {
       MeterTable meters,
       OverlapGuard overlapGuard,
       StaticRuleSet staticRules,
-      boolean hasOmittedRules) {}
+      GateTracker gates) {}
 
   private final int switchIndex;
   private final SwitchContext context;
@@ -58,6 +59,7 @@ public final class RuleTable {
   private List<FlowRule> listedRules = List.of();
 
   private List<FlowRule> temporaryRules = List.of();
+  private List<Gate> gates = List.of();
   private long graphRevision;
 
   public RuleTable(int switchIndex, SwitchContext context) {
@@ -158,7 +160,24 @@ public final class RuleTable {
     List<FlowRule> rules =
         new ArrayList<>(StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
     rules.addAll(temporaryRules);
+    getGates().createRules().stream()
+        .filter(gate ->
+            listedRules.stream()
+                .allMatch(rule -> rule.isOwn() || !rule.getKey().equals(gate.getKey())))
+        .forEach(rules::add);
     return getStaticRules().setRules(rules);
+  }
+
+  /** {@code gates} are those of the links from and to the switch. */
+  void setGates(List<Gate> gates) {
+    this.gates = gates;
+    if (attachment != null) {
+      boolean affectsIngresses = getGates().setGates(gates, ingresses.values());
+      updateStaticRules().forEach(this::enqueue);
+      if (affectsIngresses) {
+        ingresses.values().forEach(this::enqueue);
+      }
+    }
   }
 
   /** Keeps {@code rules} on the switch like static rules, until the next call. */
@@ -207,7 +226,7 @@ public final class RuleTable {
             new MeterTable(this),
             new OverlapGuard(),
             new StaticRuleSet(this),
-            actual.omittedRuleCount > 0);
+            new GateTracker(this, switchIndex));
     addListedMeters(actual);
     List<FlowRule> rules = sentinels.adoptSentinels(actual.rules);
     for (FlowRule rule : rules) {
@@ -216,6 +235,7 @@ public final class RuleTable {
     reconciler.getOccupancy(TableKind.RULES).setListedCount(rules.size() + actual.omittedRuleCount);
     reconciler.getOccupancy(TableKind.METERS).setListedCount(getMeters().getMeterCount());
     listedRules = new ForeignRules(pipeline, actual.listStaticRuleInputs()).listStaticRuleInputs();
+    getGates().setGates(gates, ingresses.values());
     updateStaticRules();
     if (!ingresses.isEmpty()) {
       getRevalidations().recordChange();
@@ -266,6 +286,7 @@ public final class RuleTable {
   public void detach() {
     getAttachment().reconciler().close();
     getAttachment().sentinels().close();
+    getGates().close();
     attachment = null;
     listedRules = List.of();
     fixedEntries.clear();
@@ -278,11 +299,6 @@ public final class RuleTable {
   public boolean isInstalled(long key, HopId hop) {
     HopEntry entry = hops.get(key);
     return attachment != null && entry != null && entry.isInstalled(hop);
-  }
-
-  /** Returns whether the switch is known to hold no rule for the hop match {@code key}. */
-  boolean isHopAbsent(long key) {
-    return attachment != null && !attachment.hasOmittedRules() && !hops.containsKey(key);
   }
 
   /** Returns whether {@code rule} is a hop rule whose match this table does not know. */
@@ -317,6 +333,12 @@ public final class RuleTable {
     RuleEntry entry = findEntry(rule.getKey());
     return getAttachment().sentinels().isInstalled(rule)
         || (entry != null && rule.equals(entry.getInstalledRule()));
+  }
+
+  /** Returns whether the switch holds {@code rule}, and no command in flight changes it. */
+  boolean isInstalledAndIdle(FlowRule rule) {
+    RuleEntry entry = findEntry(rule.getKey());
+    return entry != null && entry.stage != Stage.IN_FLIGHT && rule.equals(entry.getInstalledRule());
   }
 
   /** Returns whether the known rules explain {@code ruleCount} rules with our cookie. */
@@ -395,6 +417,10 @@ public final class RuleTable {
 
   OverlapGuard getOverlapGuard() {
     return getAttachment().overlapGuard();
+  }
+
+  GateTracker getGates() {
+    return getAttachment().gates();
   }
 
   StaticRuleSet getStaticRules() {

@@ -9,12 +9,14 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.SegmentStack;
@@ -51,13 +53,13 @@ class BlockFormatTest {
       0c 02 07 01 07
       0d 07 00 0b
       0e 021801
-      0f 07 00 01
       10 07 00 01
       11
       12 08 02
       13 0700000000000000 0100000000000000 05
       14 8827
       15 06 080310011809
+      16 08 0a06080610021864
       00
       """;
 
@@ -116,13 +118,13 @@ class BlockFormatTest {
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
     writer.addLowerBooking(7, LegRole.FORWARD_PRIMARY, 11);
     writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
-    writer.addTruncatePath(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addRenewPath(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addCloseNotices();
     writer.addSetDownReason(8, DownReason.NO_CAPACITY);
     writer.addMemoryEntry(7, 1, Outcome.NO_CAPACITY);
     writer.addAdvanceTime(5000);
     writer.addLearnedLimit(TableBookings.encodeLimit(3, TableKind.METERS, 9));
+    writer.addSetGates(GateCodec.encodeGates(List.of(new Gate(6, Gate.State.CLOSED, 100))));
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 6, 2, 0));
     assertEquals(
@@ -131,7 +133,11 @@ class BlockFormatTest {
 
   @Test
   void readerFindsEveryOperation() {
-    assertEquals(List.of(Operation.values()), readOperations(BLOCK));
+    assertEquals(
+        Stream.of(Operation.values())
+            .filter(operation -> operation != Operation.TRUNCATE_PATH)
+            .toList(),
+        readOperations(BLOCK));
   }
 
   @Test

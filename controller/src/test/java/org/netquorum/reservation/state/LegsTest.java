@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.Gate;
 import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
@@ -148,13 +149,12 @@ class LegsTest {
   @Test
   void releasedRecordLastsUntilItsLastLegConfirms() {
     createFourLegs();
-    long pathRevision = state.getLastSequence();
     writer.addRelease(0, true);
-    writer.addTruncatePath(0, REVERSE_PRIMARY, pathRevision);
+    writer.addSetGates(GateCodec.encodeGates(List.of(new Gate(5, Gate.State.CLOSED, 1))));
     fixture.applyDecision();
-    assertBookings(10, 0, 10, 10, 10, 10, 10, 10);
+    assertBookings(10, 0, 10, 10, 10, 0, 10, 10);
     List.of(FORWARD_PRIMARY, FORWARD_STANDBY, REVERSE_STANDBY).forEach(this::confirmLeg);
-    assertBookings(0, 0, 0, 0, 0, 10, 0, 0);
+    assertBookings(0, 0, 0, 0, 0, 0, 0, 0);
     assertFalse(state.getRecord(0).hasRetiredAllPaths());
     confirmLeg(REVERSE_PRIMARY);
     assertNull(state.getRecord(0));

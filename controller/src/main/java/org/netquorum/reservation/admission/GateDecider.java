@@ -1,0 +1,90 @@
+package org.netquorum.reservation.admission;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Gate;
+import org.netquorum.model.PortGates;
+import org.netquorum.reservation.state.GateCodec;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.wire.StoredGates;
+
+/** Turns the requests and reports of gates in one proposal into at most one decision. */
+final class GateDecider {
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final PathSearch pathSearch;
+
+  GateDecider(DecisionLog log, PathSearch pathSearch) {
+    this.log = log;
+    this.pathSearch = pathSearch;
+    state = log.getState();
+  }
+
+  void decideGates(PendingProposal pending, StoredGates proposed) {
+    if (!GateCodec.isValid(proposed, state.getInventory().getDirectedLinkCount())) {
+      return;
+    }
+    Map<Integer, Gate.State> statesByLink = new TreeMap<>();
+    for (Gate report : GateCodec.decodeGates(proposed)) {
+      if (report.state() == Gate.State.CLOSING) {
+        addClosings(report.link(), statesByLink);
+      } else if (state
+          .getGates()
+          .getGate(report.link())
+          .awaitsReport(report.number(), report.state())) {
+        statesByLink.put(report.link(), report.state());
+      }
+    }
+    if (statesByLink.isEmpty()) {
+      return;
+    }
+    long sequence = log.getWriter().getSequence();
+    List<Gate> gates =
+        statesByLink.entrySet().stream()
+            .map(entry ->
+                new Gate(
+                    entry.getKey(),
+                    entry.getValue(),
+                    entry.getValue() == Gate.State.CLOSED
+                        ? state.getGates().getGate(entry.getKey()).number()
+                        : sequence))
+            .toList();
+    log.getWriter().addSetGates(GateCodec.encodeGates(gates));
+    log.endDecision(
+        statesByLink.containsValue(Gate.State.CLOSING)
+            ? DecisionCause.LINK_DOWN
+            : DecisionCause.SWITCH_REPORT,
+        pending);
+  }
+
+  /** Closes only what a retired path that starts on {@code firstLink} needs. */
+  private void addClosings(int firstLink, Map<Integer, Gate.State> statesByLink) {
+    Inventory inventory = state.getInventory();
+    if (!inventory.isLinkRemoved(firstLink) && pathSearch.areLinksUp(new int[] {firstLink})) {
+      return;
+    }
+    PortGates gates = state.getGates();
+    state
+        .getIndex()
+        .forEachOnLink(
+            firstLink,
+            slot -> {
+              EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
+              for (int path = record.getFirstPath();
+                  path < record.getLength();
+                  path = record.getNextPath(path)) {
+                if (record.getRetiredFirstLink(path) == firstLink) {
+                  int link = gates.findUnclosedLink(inventory, record, path);
+                  if (link >= 0) {
+                    statesByLink.put(link, Gate.State.CLOSING);
+                  }
+                }
+              }
+            });
+  }
+}
