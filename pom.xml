@@ -30,6 +30,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- gRPC asks for the Android flavor, which is not binary compatible with this one. -->
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.6.0-jre</version>
+      </dependency>
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

@@ -10,8 +10,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "topology",
     description =
-        "Show which links are up; convert, discover, export, generate or load a topology file; or remove a link or switch.",
+        "Show which links are up; convert, discover, export, generate or load a topology file; or drain or remove a link or switch.",
     subcommands = {
+      DrainCommands.Start.class,
+      DrainCommands.End.class,
+      DrainCommands.ListAll.class,
       TopologyConvertCommand.class,
       TopologyDiscoverCommand.class,
       TopologyExportCommand.class,

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -57,6 +58,8 @@ class RemovalTest {
             4, cluster.connect(id).getTopology(ViewRequest.getDefaultInstance()).getLinksCount());
       }
 
+      assertDrainMovesTheTransitPath(cluster, http);
+
       // A switch that is still connected loses its rules.
       cluster.runCommand("topology", "remove-switch", "b").assertFailure("\"from-b\"");
       HttpRequest removal =
@@ -99,6 +102,26 @@ class RemovalTest {
           directory,
           List.of(cluster.client.reserve(TestCluster.createRequest("new").setSource("e").build())));
     }
+  }
+
+  /** Leaves the path of "transit" as it was. */
+  private static void assertDrainMovesTheTransitPath(TestCluster cluster, HttpClient http)
+      throws Exception {
+    String output = cluster.runCommand("topology", "drain", "a", "1").assertSuccess();
+    assertTrue(output.matches("(?s).*a:1 +b:\\d +0 +EMPTY.*"), output);
+    waitForPath(cluster, "a", "d", "c");
+    cluster.runCommand("topology", "undrain", "a", "1").assertSuccess();
+    URI url = cluster.getUrl("c2").resolve("/v1/drains?switch=d");
+    HttpRequest start =
+        HttpRequest.newBuilder(url).PUT(HttpRequest.BodyPublishers.noBody()).build();
+    output = http.send(start, HttpResponse.BodyHandlers.ofString()).body();
+    assertTrue(output.startsWith("{\"drains\":[{\"switch\":\"d\",\"port\":0,"), output);
+    waitForPath(cluster, "a", "b", "c");
+    assertEquals(
+        "{\"drains\":[]}\n",
+        http.send(
+                HttpRequest.newBuilder(url).DELETE().build(), HttpResponse.BodyHandlers.ofString())
+            .body());
   }
 
   private static void waitForPath(TestCluster cluster, String... switches) throws Exception {

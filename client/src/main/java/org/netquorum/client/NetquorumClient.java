@@ -23,6 +23,7 @@ import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
 import org.netquorum.api.DiscoverLinksRequest;
 import org.netquorum.api.DiscoveredLinks;
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
@@ -33,6 +34,8 @@ import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListDrainsRequest;
+import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.ListReservationsRequest;
@@ -242,6 +245,21 @@ public final class NetquorumClient implements AutoCloseable {
   /** Removes a switch and its links, like {@link #removeLink}. */
   public LoadTopologyResponse removeSwitch(RemoveSwitchRequest request) {
     return await(callForValue(InventoryServiceGrpc.getRemoveSwitchMethod(), request));
+  }
+
+  /** Starts to move the paths off a link or switch. {@link #listDrains} shows the progress. */
+  public ListDrainsResponse startDrain(DrainElementRequest request) {
+    return await(callForValue(InventoryServiceGrpc.getStartDrainMethod(), request));
+  }
+
+  public ListDrainsResponse endDrain(DrainElementRequest request) {
+    return await(callForValue(InventoryServiceGrpc.getEndDrainMethod(), request));
+  }
+
+  public ListDrainsResponse listDrains() {
+    return await(
+        callForValue(
+            InventoryServiceGrpc.getListDrainsMethod(), ListDrainsRequest.getDefaultInstance()));
   }
 
   /** Reads all switches and links. */

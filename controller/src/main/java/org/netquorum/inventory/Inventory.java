@@ -1,5 +1,6 @@
 package org.netquorum.inventory;
 
+import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -8,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -51,6 +53,7 @@ public final class Inventory {
   private final int[][] allOutgoingLinks;
   private final int[][] outgoingLinks;
   private final EncodedIds encodedIds;
+  private final Supplier<Drains> drains = Suppliers.memoize(() -> new Drains(this));
 
   /**
    * Takes ownership of the arrays. {@code sources} and {@code ports} are indexed by directed link,
@@ -219,6 +222,10 @@ public final class Inventory {
 
   public SwitchAttributes getSwitchAttributes(int switchIndex) {
     return switchAttributes.get(switchIndex);
+  }
+
+  public Drains getDrains() {
+    return drains.get();
   }
 
   public LinkAttributes getLinkAttributes(int directedLink) {

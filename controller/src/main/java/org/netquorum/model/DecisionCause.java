@@ -23,5 +23,7 @@ public enum DecisionCause {
   /** The leader's own upkeep of the state. */
   MAINTENANCE,
   /** The probes of a link of the path do not return. */
-  LINK_SUSPECT
+  LINK_SUSPECT,
+  /** The operator has drained a link or switch of the path. */
+  DRAIN
 }

@@ -138,7 +138,14 @@ public final class PathPlanner {
         bookings.getInventory().getRevision(),
         result,
         result instanceof PathResult.Found(int[] links)
-            ? addAlternative(links, bookings, demand, path, contendedMbps, linkStates::getState)
+            ? addAlternative(
+                links,
+                bookings,
+                demand,
+                path,
+                contendedMbps,
+                DrainedLinkStates.excludeDrains(linkStates, bookings.getInventory(), demand)
+                    ::getState)
             : List.of(),
         result instanceof PathResult.NoCapacity
             ? findBlockingSwitch(bookings, demand, bandwidthMbps, heldPaths)
@@ -249,7 +256,9 @@ public final class PathPlanner {
       LinkBookings bookings,
       ReservationRecord record,
       IntToLongFunction contendedMbps,
-      IntFunction<LinkState> states) {
+      IntFunction<LinkState> viewStates) {
+    IntFunction<LinkState> states =
+        DrainedLinkStates.dampDrains(viewStates, bookings.getInventory(), record.demand());
     boolean[] excludedFull = {false};
     PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
     SearchResult result =
@@ -284,7 +293,12 @@ public final class PathPlanner {
   private PathResult findBestPath(LinkBookings bookings, Demand demand, PathRequirement path) {
     IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
     PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), isAvoided);
-    PathResult result = pathFinders.apply(bookings.getInventory()).findPath(query, linkStates);
+    PathResult result =
+        pathFinders
+            .apply(bookings.getInventory())
+            .findPath(
+                query,
+                DrainedLinkStates.excludeDrains(linkStates, bookings.getInventory(), demand));
     return result instanceof PathResult.NoCapacity(int[] fullLinks)
         ? new PathResult.NoCapacity(Arrays.stream(fullLinks).filter(isAvoided.negate()).toArray())
         : result;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +41,7 @@ class InventoryAttributeTest {
             + " delay_us: 5 }");
     cluster.reloadSnapshots();
     assertEquals(
-        new SwitchAttributes(100, 10, 0, true, Map.of(10, 1L, 11, 3L)),
+        new SwitchAttributes(100, 10, 0, true, Map.of(10, 1L, 11, 3L), Set.of()),
         getInventory().getSwitchAttributes(0));
     assertEquals(List.of("bridge", "duct"), getInventory().getLinkAttributes(0).riskGroups());
   }
@@ -50,12 +51,12 @@ class InventoryAttributeTest {
     load(ALL_ATTRIBUTES);
     load("nodes { id: 'a' clear: ['max_rules', 'flow_cache_lag_ms', 'access_ports.10'] }");
     assertEquals(
-        new SwitchAttributes(null, 10, null, true, Map.of(11, 2L)),
+        new SwitchAttributes(null, 10, null, true, Map.of(11, 2L), Set.of()),
         getInventory().getSwitchAttributes(0));
     load(
         "nodes { id: 'a' clear: ['max_meters', 'supports_overlapping_prefixes', 'access_ports'] access_ports { port: 12 capacity_mbps: 4 } }");
     assertEquals(
-        new SwitchAttributes(null, null, null, false, Map.of(12, 4L)),
+        new SwitchAttributes(null, null, null, false, Map.of(12, 4L), Set.of()),
         getInventory().getSwitchAttributes(0));
     load("links { " + LINK + " clear: 'risk_groups' }");
     assertEquals(List.of(), getInventory().getLinkAttributes(0).riskGroups());

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -173,5 +175,19 @@ final class PathRules {
 
   private boolean isKnownLink(int link) {
     return link >= 0 && link < state.getInventory().getDirectedLinkCount();
+  }
+
+  /** Returns whether a candidate crosses a drain that the path of {@code record} does not. */
+  static boolean entersDrain(
+      Inventory inventory, @Nullable ReservationRecord record, List<Route> candidates) {
+    Drains drains = inventory.getDrains();
+    if (drains.isEmpty()) {
+      return false;
+    }
+    PathVersion path = record == null ? null : record.getCurrentPath();
+    int[] currentLinks = path == null ? new int[0] : path.links();
+    return candidates.stream()
+        .map(route -> route.getLinksList().stream().mapToInt(Integer::intValue).toArray())
+        .anyMatch(links -> drains.crossesFurtherDrain(links, currentLinks));
   }
 }

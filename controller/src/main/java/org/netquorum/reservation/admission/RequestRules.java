@@ -360,7 +360,9 @@ final class RequestRules {
    */
   private boolean isSearchUsable(Request request) {
     return hasCurrentInventory(request)
-        || (request.getFirstAttemptSequence() > 0 && request.getRefusal().getFullLinksCount() == 0);
+        || (request.getFirstAttemptSequence() > 0
+            && request.getRefusal().getFullLinksCount() == 0
+            && !PathRules.entersDrain(state.getInventory(), null, request.getCandidatesList()));
   }
 
   private boolean hasEgressOnLink(Demand demand) {

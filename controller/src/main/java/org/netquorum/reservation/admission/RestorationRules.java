@@ -67,6 +67,9 @@ final class RestorationRules {
         || record.phase() == Phase.RELEASED
         || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
+    } else if (isOptional(change)
+        && PathRules.entersDrain(state.getInventory(), record, candidates)) {
+      outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()
         && pending.proposal.getRestore().getInventoryRevision()
             != state.getInventory().getRevision()) {
@@ -86,7 +89,9 @@ final class RestorationRules {
               record.bandwidthMbps(),
               candidates,
               /* isAwaited= */ false);
-      if (outcome == Outcome.CONFLICT && trySearch(pending, record, candidates)) {
+      if (outcome == Outcome.CONFLICT
+          && !isImprovement(change)
+          && trySearch(pending, record, candidates)) {
         return;
       }
       if (record.phase() == Phase.DOWN
@@ -106,6 +111,17 @@ final class RestorationRules {
         pending.createContext(
             DecisionCause.values()[change.getCause()],
             change.hasCauseLink() ? change.getCauseLink() : DecisionContext.NO_LINK));
+  }
+
+  /** Only its origin can tell whether another route is an improvement too. */
+  private static boolean isImprovement(Restore.Change change) {
+    return change.getCause() == DecisionCause.REOPTIMIZATION.ordinal()
+        || change.getCause() == DecisionCause.DRAIN.ordinal();
+  }
+
+  /** Returns whether the path that {@code change} replaces may work. */
+  private static boolean isOptional(Restore.Change change) {
+    return isImprovement(change) || change.getCause() == DecisionCause.LINK_SUSPECT.ordinal();
   }
 
   private void writeDownReason(ReservationRecord record, DownReason reason) {

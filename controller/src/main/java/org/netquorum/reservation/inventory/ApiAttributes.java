@@ -62,7 +62,8 @@ public final class ApiAttributes {
         node.hasMaxMeters() ? node.getMaxMeters() : null,
         node.hasFlowCacheLagMs() ? node.getFlowCacheLagMs() : null,
         node.getSupportsOverlappingPrefixes(),
-        capacitiesMbps);
+        capacitiesMbps,
+        stored.drainedPorts());
   }
 
   private static int parseClearedPort(String prefix, String name) {

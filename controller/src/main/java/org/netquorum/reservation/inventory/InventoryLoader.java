@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
@@ -28,6 +29,7 @@ import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryFences;
 import org.netquorum.reservation.state.InventoryRefusal;
+import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.DetourPlan;
@@ -213,6 +215,35 @@ public final class InventoryLoader implements DecisionListener {
             reply),
         request.getDryRun(),
         request.getForce());
+  }
+
+  public void setDrained(
+      String switchId,
+      int port,
+      boolean isDrained,
+      WriteFence fence,
+      CompletableFuture<InventoryUpdate> reply) {
+    DrainChanges drain = new DrainChanges(switchId, port, isDrained);
+    long requestKey =
+        ReservationKeys.hashValues(InventoryFences.computeKey(switchId, port), isDrained ? 1 : 0);
+    startLoad(
+        new Load(fence, () -> requestKey, drain::collectKeys, drain::computeChange, reply),
+        /* isDryRun= */ false,
+        /* isForced= */ false);
+  }
+
+  /** Reads the drains, linearizably. */
+  public CompletableFuture<ListDrainsResponse> listDrains() {
+    CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
+    log.read(
+        ReplicatedLog.ALL_KEYS,
+        reply,
+        () -> {
+          DrainProgress progress = new DrainProgress(state);
+          log.runWhenVisibleInBothClasses(
+              log.getAppliedIndex(), reply, () -> reply.complete(progress));
+        });
+    return reply.thenApplyAsync(progress -> progress.encodeResponse(planner), backgroundPool);
   }
 
   private void startLoad(Load load, boolean isDryRun, boolean isForced) {

@@ -103,7 +103,11 @@ final class RefusalAnalysis {
     if (findEndpointCause() != null) {
       return createPlainError(Reason.NO_PATH);
     }
-    int[] working = findLinks(Long.MAX_VALUE, _ -> true, planner::getLinkState);
+    int[] working =
+        findLinks(
+            Long.MAX_VALUE,
+            _ -> true,
+            link -> isDrained(link) ? LinkState.DOWN : planner.getLinkState(link));
     int[] shortest = findLinks(Long.MAX_VALUE, _ -> true, _ -> LinkState.UP);
     if (shortest == null) {
       return createNoPathError("no links of the inventory connect them");
@@ -152,11 +156,16 @@ final class RefusalAnalysis {
             switch (planner.getLinkState(link)) {
               case DOWN -> describeLink(link) + " is down";
               case SUSPECT -> describeLink(link) + " loses its probes";
-              default -> "";
+              default ->
+                  isDrained(link) ? describeLink(link) + " or a switch of it is drained" : "";
             })
         .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isDrained(int link) {
+    return inventory.getDrains().containsLink(link, demand.source(), demand.destination());
   }
 
   private ApiException explainMissingCapacity() {
@@ -236,7 +245,7 @@ final class RefusalAnalysis {
     return findLinks(
         demand.maxDelayMicros(),
         link -> bookings.hasCapacity(link, bandwidthMbps, search.getHeldPaths()),
-        planner::getOptimisticState);
+        link -> isDrained(link) ? LinkState.DOWN : planner.getOptimisticState(link));
   }
 
   /**
@@ -258,7 +267,10 @@ final class RefusalAnalysis {
   }
 
   private int @Nullable [] findPathAvoiding(IntSet links) {
-    return findLinks(demand.maxDelayMicros(), link -> !links.contains(link), planner::getLinkState);
+    return findLinks(
+        demand.maxDelayMicros(),
+        link -> !links.contains(link) && !isDrained(link),
+        planner::getLinkState);
   }
 
   private int @Nullable [] findLinks(

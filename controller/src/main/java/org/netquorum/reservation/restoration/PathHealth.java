@@ -194,7 +194,11 @@ public final class PathHealth {
         && inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros();
   }
 
-  private boolean isStable(Route route) {
+  LinkStateTable getLinkStates() {
+    return linkStates;
+  }
+
+  boolean isStable(Route route) {
     return route.getLinksList().stream()
         .allMatch(link -> !linkStates.isDamped(link) && linkStates.getState(link) == LinkState.UP);
   }

@@ -1,28 +1,55 @@
 package org.netquorum.reservation.restoration;
 
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Route;
 
 /**
- * Selects working paths that should move for the sake of other reservations. Those on a
- * <em>blocking link</em>, a full one that keeps a record down, move to paths with less delay. While
- * the memory for reservations is nearly full, detours move to paths with fewer hops.
+ * Selects the working paths that should move, and paces their moves. A path moves
+ *
+ * <ul>
+ *   <li>off a drained link or switch;
+ *   <li>to a clearly better route, which a {@link ReturnSweep} finds after a repair;
+ *   <li>off a <em>blocking link</em>, a full one that keeps a record down, to less delay;
+ *   <li>from a detour to fewer hops, while the memory for reservations is nearly full.
+ * </ul>
+ *
+ * <p>No move enters a drain, and all but the last kind lower the triple of drains, delay and hops,
+ * so paths cannot oscillate. See journal/drains-and-reoptimization.md.
  */
 final class Reoptimizer {
+  static final long PERIOD_NANOS = 250_000_000L;
+
   /** Each result costs a search. */
   private static final int RESULTS_PER_CALL = 256;
 
+  /** 2,000 moves per second in the cluster, which is what one switch can take. */
+  private static final int CLUSTER_MOVES_PER_CALL = 500;
+
+  private static final long DRAIN_SCAN_NANOS = 1_000_000_000L;
   private static final int DETOUR_SLOTS_PER_CALL = 4096;
+
+  // A route is clearly better if it saves this fraction of the delay, or this time.
+  private static final int CLEAR_GAIN_DIVISOR = 10;
+  private static final long CLEAR_GAIN_MICROS = 1000;
 
   private final ReservationStateMachine state;
   private final PathHealth pathHealth;
   private final BooleanSupplier isMemoryNearlyFull;
+  private final ReturnSweep sweep = new ReturnSweep();
+  private final RecentlyFailedLinks recentlyFailedLinks;
   private BitSet blockingLinks = new BitSet();
 
   /** The blocking links of the next cycle. Each failed retry reports its links again. */
@@ -31,39 +58,149 @@ final class Reoptimizer {
   /** The records on {@link #blockingLinks} that this cycle has not selected yet. */
   private final BitSet blockingSlots = new BitSet();
 
+  /** The records on drains that this cycle has not selected yet. */
+  private final BitSet drainedSlots = new BitSet();
+
+  /** The records that have a better route, but exceeded the moves of their period. */
+  private final BitSet postponedSlots = new BitSet();
+
+  private int remainingMoveCount;
   private int nextDetourSlot;
+  private long nowNanos;
+  private long drainScanNanos;
+  private long seenInventoryRevision;
+  private long seenChangeCount;
+  private FailureScanner.@Nullable Share seenShare;
 
   Reoptimizer(
       ReservationStateMachine state, PathHealth pathHealth, BooleanSupplier isMemoryNearlyFull) {
     this.state = state;
     this.pathHealth = pathHealth;
     this.isMemoryNearlyFull = isMemoryNearlyFull;
+    recentlyFailedLinks = new RecentlyFailedLinks(pathHealth.getLinkStates());
   }
 
   void addBlockingLink(int link) {
     nextBlockingLinks.set(link);
   }
 
-  /** Passes the next slots to search for. Those on blocking links may belong to any share. */
-  void selectSlots(FailureScanner.Share share, IntConsumer onSelected) {
+  /**
+   * Passes the next slots to search for. Those on blocking links may belong to any share. Call it
+   * at most once per {@link #PERIOD_NANOS}.
+   */
+  void selectSlots(long nanos, FailureScanner.Share share, IntConsumer onSelected) {
+    nowNanos = nanos;
+    remainingMoveCount = Math.ceilDiv(CLUSTER_MOVES_PER_CALL, share.count());
+    pollChanges(share);
     if (blockingSlots.isEmpty()) {
       blockingLinks = nextBlockingLinks;
       nextBlockingLinks = new BitSet();
       blockingLinks.stream()
           .forEach(link -> state.getIndex().forEachOnLink(link, blockingSlots::set));
     }
-    for (int slot : blockingSlots.stream().limit(RESULTS_PER_CALL).toArray()) {
-      blockingSlots.clear(slot);
-      onSelected.accept(slot);
+    takeSlots(blockingSlots, RESULTS_PER_CALL, onSelected);
+    int movableCount = takeSlots(postponedSlots, remainingMoveCount, onSelected);
+    if (movableCount < remainingMoveCount) {
+      takeSlots(drainedSlots, Math.max(RESULTS_PER_CALL, remainingMoveCount), onSelected);
+      sweep.selectSlots(
+          nanos,
+          share,
+          state.getSlotLimit(),
+          slot -> {
+            EncodedRecord record = state.getState().viewRecord(slot);
+            if (record != null && record.getPhase() == Phase.ACTIVE) {
+              onSelected.accept(slot);
+            }
+          });
     }
     if (isMemoryNearlyFull.getAsBoolean()) {
       selectDetours(share, onSelected);
     }
   }
 
+  private void pollChanges(FailureScanner.Share share) {
+    Inventory inventory = state.getInventory();
+    recentlyFailedLinks.pollFailures(nowNanos, inventory.getDirectedLinkCount() / 2);
+    boolean isNewInput =
+        inventory.getRevision() != seenInventoryRevision || !share.equals(seenShare);
+    if (isNewInput || pathHealth.getLinkStates().getChangeCount() != seenChangeCount) {
+      sweep.requestSweep(nowNanos);
+    }
+    seenInventoryRevision = inventory.getRevision();
+    seenChangeCount = pathHealth.getLinkStates().getChangeCount();
+    seenShare = share;
+    if (isNewInput || (drainedSlots.isEmpty() && nowNanos - drainScanNanos >= DRAIN_SCAN_NANOS)) {
+      drainScanNanos = nowNanos;
+      Drains drains = inventory.getDrains();
+      IntConsumer addSlot =
+          slot -> {
+            if (share.findNextSlot(slot) == slot) {
+              drainedSlots.set(slot);
+            }
+          };
+      for (Drains.Element element : drains.getElements()) {
+        for (int link : drains.listOutgoingLinks(element)) {
+          state.getIndex().forEachOnLink(link, addSlot);
+          state.getIndex().forEachOnLink(link ^ 1, addSlot);
+        }
+      }
+    }
+  }
+
+  private static int takeSlots(BitSet slots, int maxCount, IntConsumer onSelected) {
+    int[] taken = slots.stream().limit(maxCount).toArray();
+    for (int slot : taken) {
+      slots.clear(slot);
+      onSelected.accept(slot);
+    }
+    return taken.length;
+  }
+
   boolean isImprovement(ReservationRecord record, Route route) {
-    return (isMemoryNearlyFull.getAsBoolean() && pathHealth.hasFewerHops(record, route))
-        || pathHealth.freesBlockingLink(record, route, blockingLinks::get);
+    PathVersion path = record.getCurrentPath();
+    int[] links = route.getLinksList().stream().mapToInt(Integer::intValue).toArray();
+    Drains drains = state.getInventory().getDrains();
+    if (path == null || drains.crossesFurtherDrain(links, path.links())) {
+      return false;
+    }
+    if ((isMemoryNearlyFull.getAsBoolean() && pathHealth.hasFewerHops(record, route))
+        || pathHealth.freesBlockingLink(record, route, blockingLinks::get)) {
+      return true;
+    }
+    boolean leavesDrain = drains.crossesFurtherDrain(path.links(), links);
+    if (!leavesDrain && !isClearlyBetter(links, path.links())) {
+      return false;
+    }
+    // The move can lose a race, free a link that another path needs, or have to wait.
+    sweep.requestSweep(nowNanos);
+    return record.isConfirmed()
+        && pathHealth.isStable(route)
+        && (leavesDrain
+            || Arrays.stream(links)
+                .filter(recentlyFailedLinks::containsLink)
+                .allMatch(link -> Ints.contains(path.links(), link)));
+  }
+
+  private boolean isClearlyBetter(int[] links, int[] currentLinks) {
+    Inventory inventory = state.getInventory();
+    long currentMicros = inventory.getPathDelayMicros(currentLinks);
+    long gainMicros = currentMicros - inventory.getPathDelayMicros(links);
+    return (gainMicros >= 0 && links.length < currentLinks.length)
+        || (gainMicros > 0
+            && gainMicros >= Math.min(CLEAR_GAIN_MICROS, currentMicros / CLEAR_GAIN_DIVISOR));
+  }
+
+  /** Returns the cause of the move of {@code record}, or null if it is postponed. */
+  @Nullable DecisionCause startMove(ReservationRecord record) {
+    if (remainingMoveCount == 0) {
+      postponedSlots.set(record.slot());
+      return null;
+    }
+    remainingMoveCount--;
+    PathVersion path = record.getCurrentPath();
+    return path != null && state.getInventory().getDrains().crossesDrain(path.links())
+        ? DecisionCause.DRAIN
+        : DecisionCause.REOPTIMIZATION;
   }
 
   /** Cycles through the records that have left their first path. */

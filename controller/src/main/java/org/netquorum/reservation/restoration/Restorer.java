@@ -64,7 +64,6 @@ public final class Restorer
 
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
-  private static final long REOPTIMIZATION_PERIOD_NANOS = 250_000_000L;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
@@ -144,13 +143,15 @@ public final class Restorer
           requestBatches();
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
-    scheduler.repeat(REOPTIMIZATION_PERIOD_NANOS, this::selectReoptimizations);
+    scheduler.repeat(Reoptimizer.PERIOD_NANOS, this::selectReoptimizations);
   }
 
   private void selectReoptimizations() {
     if (!reoptimizedRecords.hasSlots() && !reoptimizedRecords.isPlanning) {
       reoptimizer.selectSlots(
-          scanner.getShare(), slot -> reoptimizedRecords.slots.addSlot(/* group= */ 0, slot));
+          scheduler.getNanos(),
+          scanner.getShare(),
+          slot -> reoptimizedRecords.slots.addSlot(/* group= */ 0, slot));
     }
   }
 
@@ -378,11 +379,11 @@ public final class Restorer
     for (Plan plan : plans) {
       Plan improved =
           plan.filterCandidates(route -> reoptimizer.isImprovement(plan.record(), route));
-      if (!improved.candidates().isEmpty()) {
+      DecisionCause cause =
+          improved.candidates().isEmpty() ? null : reoptimizer.startMove(plan.record());
+      if (cause != null) {
         changes.add(
-            startChange(plan.record(), DecisionCause.REOPTIMIZATION)
-                .addAllCandidates(improved.candidates())
-                .build());
+            startChange(plan.record(), cause).addAllCandidates(improved.candidates()).build());
       }
     }
     proposeChanges(inventoryRevision, changes);

@@ -3,6 +3,7 @@ package org.netquorum.reservation.state;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.netquorum.inventory.LinkAttributes;
 import org.netquorum.inventory.SwitchAttributes;
 import org.netquorum.reservation.wire.InventoryChange;
@@ -18,6 +19,7 @@ public final class InventoryAttributeCodec {
         StoredSwitchAttributes.newBuilder()
             .setSwitchIndex(switchIndex)
             .setSupportsOverlappingPrefixes(attributes.supportsOverlappingPrefixes())
+            .addAllDrainedPorts(attributes.drainedPorts())
             .addAllAccessPorts(attributes.accessCapacitiesMbps().keySet())
             .addAllAccessCapacitiesMbps(attributes.accessCapacitiesMbps().values());
     Optional.ofNullable(attributes.maxRules()).ifPresent(stored::setMaxRules);
@@ -48,7 +50,8 @@ public final class InventoryAttributeCodec {
               stored.hasMaxMeters() ? stored.getMaxMeters() : null,
               stored.hasFlowCacheLagMs() ? stored.getFlowCacheLagMs() : null,
               stored.getSupportsOverlappingPrefixes(),
-              capacitiesMbps));
+              capacitiesMbps,
+              Set.copyOf(stored.getDrainedPortsList())));
     }
     return attributesByIndex;
   }

@@ -48,6 +48,7 @@ final class Authorizer implements ServerInterceptor {
           assignRole(ReservationServiceGrpc.getWatchReservationsMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getGetInventoryMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getListLinksMethod(), Role.READER),
+          assignRole(InventoryServiceGrpc.getListDrainsMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getDiscoverLinksMethod(), Role.OPERATOR),
           assignRole(OwnershipServiceGrpc.getGetOwnerMethod(), Role.READER),
           assignRole(OwnershipServiceGrpc.getWatchOwnersMethod(), Role.READER),

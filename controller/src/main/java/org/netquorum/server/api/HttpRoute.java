@@ -49,6 +49,9 @@ record HttpRoute(
           create(HttpMethod.DELETE, "/v1/links", InventoryServiceGrpc.getRemoveLinkMethod()),
           create(
               HttpMethod.DELETE, "/v1/switches/{id}", InventoryServiceGrpc.getRemoveSwitchMethod()),
+          create(HttpMethod.PUT, "/v1/drains", InventoryServiceGrpc.getStartDrainMethod()),
+          create(HttpMethod.DELETE, "/v1/drains", InventoryServiceGrpc.getEndDrainMethod()),
+          create(HttpMethod.GET, "/v1/drains", InventoryServiceGrpc.getListDrainsMethod()),
           create(HttpMethod.GET, INVENTORY_PATH, InventoryServiceGrpc.getGetInventoryMethod()),
           create(HttpMethod.PUT, INVENTORY_PATH, InventoryServiceGrpc.getLoadTopologyMethod()),
           create(

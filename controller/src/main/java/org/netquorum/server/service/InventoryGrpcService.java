@@ -10,10 +10,13 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.netquorum.api.DiscoverLinksRequest;
 import org.netquorum.api.DiscoveredLinks;
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
 import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListDrainsRequest;
+import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.LoadTopologyResponse;
@@ -45,6 +48,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   private final LinkStateTable linkStates;
   private final LinkDiscovery discovery;
   private final Executor backgroundPool;
+  private final DrainCalls drains;
 
   public InventoryGrpcService(
       Scheduler stateThread,
@@ -57,6 +61,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     this.linkStates = linkStates;
     this.discovery = discovery;
     this.backgroundPool = backgroundPool;
+    drains = new DrainCalls(stateThread, manager.getInventoryLoader());
   }
 
   @Override
@@ -81,6 +86,21 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     changeInventory(
         observer,
         (fence, reply) -> manager.getInventoryLoader().removeSwitch(request, fence, reply));
+  }
+
+  @Override
+  public void startDrain(DrainElementRequest request, StreamObserver<ListDrainsResponse> observer) {
+    drains.setDrained(request, /* isDrained= */ true, observer);
+  }
+
+  @Override
+  public void endDrain(DrainElementRequest request, StreamObserver<ListDrainsResponse> observer) {
+    drains.setDrained(request, /* isDrained= */ false, observer);
+  }
+
+  @Override
+  public void listDrains(ListDrainsRequest request, StreamObserver<ListDrainsResponse> observer) {
+    Replies.reply(observer, drains::readDrains);
   }
 
   private void changeInventory(

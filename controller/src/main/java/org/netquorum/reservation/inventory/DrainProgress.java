@@ -1,0 +1,121 @@
+package org.netquorum.reservation.inventory;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.netquorum.api.Drain;
+import org.netquorum.api.ListDrainsResponse;
+import org.netquorum.inventory.Drains;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationIndex;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.ReservationStateMachine;
+
+/** The reservations that each drain still holds, as of one state. */
+public final class DrainProgress {
+  /** The records of all drains together that one reply decodes, names and searches for. */
+  private static final int MAX_SAMPLE_COUNT = 1000;
+
+  private record Remainder(Drains.Element element, int count, List<ReservationRecord> sample) {}
+
+  private final LinkBookings bookings;
+  private final Inventory inventory;
+  private final Drains drains;
+  private final List<Remainder> remainders = new ArrayList<>();
+
+  /** State thread. */
+  public DrainProgress(ReservationStateMachine state) {
+    bookings = state.getBookings();
+    inventory = bookings.getInventory();
+    drains = inventory.getDrains();
+    List<Drains.Element> elements = drains.getElements();
+    for (Drains.Element element : elements) {
+      int[] slots = listSlots(state.getIndex(), element);
+      int sampleCount = Math.min(slots.length, Math.ceilDiv(MAX_SAMPLE_COUNT, elements.size()));
+      List<ReservationRecord> sample = new ArrayList<>();
+      for (long index = 0; index < sampleCount; index++) {
+        int slot = slots[(int) (index * slots.length / sampleCount)];
+        sample.add(Objects.requireNonNull(state.getRecord(slot)));
+      }
+      remainders.add(new Remainder(element, slots.length, sample));
+    }
+  }
+
+  private int[] listSlots(ReservationIndex index, Drains.Element element) {
+    BitSet slots = new BitSet();
+    for (int link : drains.listOutgoingLinks(element)) {
+      index.forEachOnLink(link, slots::set);
+      index.forEachOnLink(link ^ 1, slots::set);
+    }
+    if (element.port() == Drains.WHOLE_SWITCH) {
+      index.forEachFromSwitch(
+          element.switchIndex(),
+          slot -> {
+            // A service between two ports of the switch has no link.
+            if (index.hasState(slot, null)) {
+              slots.set(slot);
+            }
+          });
+    }
+    return slots.stream().toArray();
+  }
+
+  /** Searches for paths, so it must not run on the state thread. */
+  public ListDrainsResponse encodeResponse(PathPlanner planner) {
+    ListDrainsResponse.Builder response = ListDrainsResponse.newBuilder();
+    for (Remainder remainder : remainders) {
+      Drains.Element element = remainder.element();
+      Drain.Builder drain =
+          response
+              .addDrainsBuilder()
+              .setSwitch(inventory.getSwitch(element.switchIndex()).id())
+              .setPort(element.port())
+              .setRemainingCount(remainder.count())
+              .setBlocked(
+                  remainder.count() > 0
+                      && remainder.sample().stream()
+                          .noneMatch(record -> canLeave(planner, record, element)));
+      remainder.sample().forEach(record -> drain.addRemainingIds(record.id()));
+      if (element.port() != Drains.WHOLE_SWITCH) {
+        for (int link : drains.listOutgoingLinks(element)) {
+          drain
+              .setTarget(inventory.getSwitch(inventory.getTarget(link)).id())
+              .setTargetPort(inventory.getTargetPort(link));
+        }
+      }
+    }
+    return response.build();
+  }
+
+  private boolean canLeave(PathPlanner planner, ReservationRecord record, Drains.Element element) {
+    PathVersion path = record.getCurrentPath();
+    if (element.port() == Drains.WHOLE_SWITCH
+        && record.phase() != ReservationRecord.Phase.RELEASED
+        && (record.demand().source() == element.switchIndex()
+            || record.demand().destination() == element.switchIndex())) {
+      return false;
+    }
+    if (path == null || !crossesElement(path.links(), element)) {
+      // Only an earlier path remains, until the switches confirm the change.
+      return record.paths().stream()
+          .flatMapToInt(earlier -> Arrays.stream(earlier.links()).limit(1))
+          .noneMatch(link -> planner.getLinkState(link) == LinkState.UNREACHABLE);
+    }
+    return planner.planRestoration(bookings, record, _ -> 0).candidates().stream()
+        .map(route -> route.getLinksList().stream().mapToInt(Integer::intValue).toArray())
+        .anyMatch(links ->
+            drains.crossesFurtherDrain(path.links(), links)
+                && !drains.crossesFurtherDrain(links, path.links()));
+  }
+
+  private boolean crossesElement(int[] path, Drains.Element element) {
+    return Arrays.stream(drains.listOutgoingLinks(element))
+        .anyMatch(drained -> Arrays.stream(path).anyMatch(link -> link / 2 == drained / 2));
+  }
+}

@@ -1,0 +1,48 @@
+package org.netquorum.reservation.restoration;
+
+import java.util.function.IntConsumer;
+
+/**
+ * Passes once over a share of the slots after the network has changed, so that paths return to
+ * better routes. Without a change it costs nothing, and with constant changes one search per record
+ * and period.
+ */
+final class ReturnSweep {
+  /** The wait-to-restore time. Failures come in bursts, so an earlier return often is undone. */
+  static final long DELAY_NANOS = 30_000_000_000L;
+
+  /** A sweep is spread over this many calls, which take as long as the delay. */
+  private static final int CALL_COUNT = 120;
+
+  private static final int MIN_SLOTS_PER_CALL = 64;
+  private static final int NO_SWEEP = -1;
+
+  private boolean isRequested;
+  private long dueNanos;
+  private int nextSlot = NO_SWEEP;
+
+  /** A sweep will begin after this call, and pass over all slots. */
+  void requestSweep(long nowNanos) {
+    if (!isRequested) {
+      isRequested = true;
+      dueNanos = nowNanos + DELAY_NANOS;
+    }
+  }
+
+  void selectSlots(
+      long nowNanos, FailureScanner.Share share, int slotLimit, IntConsumer onSelected) {
+    if (nextSlot == NO_SWEEP) {
+      if (!isRequested || nowNanos - dueNanos < 0) {
+        return;
+      }
+      isRequested = false;
+      nextSlot = 0;
+    }
+    int count = Math.max(MIN_SLOTS_PER_CALL, Math.ceilDiv(slotLimit, share.count() * CALL_COUNT));
+    int slot = share.findNextSlot(nextSlot);
+    for (; slot < slotLimit && count > 0; slot += share.count(), count--) {
+      onSelected.accept(slot);
+    }
+    nextSlot = slot < slotLimit ? slot : NO_SWEEP;
+  }
+}
