@@ -20,6 +20,12 @@ public interface ReservationTable {
   /** Decodes the record, so two calls return distinct objects and arrays. */
   @Nullable ReservationRecord getRecord(int slot);
 
+  /** Returns a view that is valid until the next call or change. */
+  default @Nullable EncodedRecord viewRecord(int slot) {
+    ReservationRecord record = getRecord(slot);
+    return record == null ? null : new RecordBuffer().encode(record);
+  }
+
   /** Returns the current record in the slot of {@code earlier}, if it has the same revision. */
   default @Nullable ReservationRecord findSameRevision(ReservationRecord earlier) {
     ReservationRecord record = getRecord(earlier.slot());

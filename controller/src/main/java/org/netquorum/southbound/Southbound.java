@@ -41,6 +41,7 @@ import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.probe.LinkProbes;
 import org.netquorum.southbound.rules.EarlyRuleFeed;
+import org.netquorum.southbound.rules.LostRuleReporter;
 import org.netquorum.southbound.rules.RuleFeed;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.SwitchSelection;
@@ -100,8 +101,7 @@ public final class Southbound {
             meterBurst,
             handoffTable,
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
-            new HopConfirmationTracker(
-                switchScheduler, hopExchange, reservations::getInventory, owners),
+            new HopConfirmationTracker(switchScheduler, hopExchange, owners),
             new VisibilityTracker(),
             hopExchange,
             flowCacheLag,
@@ -113,6 +113,7 @@ public final class Southbound {
                     () -> tableLimitListener.onTableLimitLearned(switchIndex, kind, limit)),
             (slot, pathRevision) ->
                 toStateThread.execute(() -> missingRuleListener.onRuleMissing(slot, pathRevision)),
+            new LostRuleReporter(logScheduler, toStateThread, reservations, missingRuleListener),
             reservations::awaitsLostLabels,
             (switchIndex, labels) ->
                 toStateThread.execute(
@@ -126,7 +127,8 @@ public final class Southbound {
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);
     SwitchSelection owned = new SwitchSelection();
     log.addListener(
-        new EarlyRuleFeed(log, reservations, owners, owned, toSwitchThread, ownedSwitches));
+        new EarlyRuleFeed(
+            log, reservations, owners, owned, toSwitchThread, ownedSwitches, hopExchange));
     feed =
         new RuleFeed(
             logScheduler,

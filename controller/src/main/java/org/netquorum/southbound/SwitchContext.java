@@ -19,6 +19,7 @@ import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.probe.LinkProbes;
+import org.netquorum.southbound.rules.LostRuleReporter;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
@@ -40,6 +41,7 @@ public record SwitchContext(
     LearnedLimits learnedLimits,
     TableLimitListener tableLimitListener,
     MissingRuleListener missingRuleListener,
+    LostRuleReporter lostRules,
     IntPredicate awaitsLostLabels,
     LostLabelListener lostLabelListener,
     GateListener gateListener,

@@ -48,14 +48,14 @@ class SeededBugTest {
             ~ sendError(observer, failure); ~ ;
           TruthfulRefusals ~ SWITCH_PAUSE ~ treat a stale link as down ~ routing/LinkFilter \
             ~ excludedUncertain |= stale; ~ ;
-          CorrectEgress ~ LINK_FAILURE ~ deliver to the next port ~ southbound/rules/RuleLayout \
-            ~ : match.egressPort(); ~ : match.egressPort() + 1;
-          InstalledDelivery ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/rules/RuleLayout \
-            ~ path.labels()[hop + 1] ~ path.labels()[hop]
+          CorrectEgress ~ LINK_FAILURE ~ deliver to the next port ~ southbound/rules/HopRule \
+            ~ : deliver.egressPort(); ~ : deliver.egressPort() + 1;
+          InstalledDelivery ~ LINK_FAILURE ~ forward with the label of arrival ~ southbound/rules/HopRule \
+            ~ int outPort = inventory.getSourcePort(outLink); ~ int outPort = inventory.getSourcePort(outLink); nextLabel = label;
           InstalledDelivery ~ LINK_FAILURE ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
-            ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
+            ~ if (awaited.missingCount == 0) ~ if (true)
           InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
-            ~ findMissingHop(slot, path, 0) >= path.links().length ~ true
+            ~ if (awaited.missingCount == 0) ~ if (true)
           InstalledDelivery ~ LINK_FAILURE ~ confirm before the flow cache is revalidated ~ southbound/confirmation/RevalidationTracker \
             ~ cache.runWhenRevalidated( ~ ((FlowCache) Runnable::run).runWhenRevalidated(
           Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/Reconciler \

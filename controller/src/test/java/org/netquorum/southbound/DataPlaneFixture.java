@@ -12,10 +12,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
@@ -26,8 +29,10 @@ import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.state.NewPath;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.StoredSwitchAttributes;
+import org.netquorum.southbound.FakeSegmentTable.LabelledPath;
 import org.netquorum.switchmodel.Cabling;
 import org.netquorum.switchmodel.PortId;
 
@@ -40,6 +45,9 @@ public final class DataPlaneFixture {
   static final int CONTROLLER_COUNT = 3;
   public static final int DIRECTED_LINK_COUNT = SWITCH_COUNT * (SWITCH_COUNT - 1);
   static final long INCARNATION = 77;
+
+  /** The split hop of a path without segments. */
+  static final int PER_HOP = -1;
 
   /** A block that the controllers see before its commit. */
   public record AppendedBlock(long index, long term, ByteString block) {}
@@ -56,6 +64,11 @@ public final class DataPlaneFixture {
   public final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
 
   public final List<AppendedBlock> appendedBlocks = new ArrayList<>();
+  final FakeSegmentTable segments = new FakeSegmentTable(inventory, events::getNanos);
+
+  /** Returns the split hop of a new path with these links, or {@link #PER_HOP}. */
+  public ToIntFunction<int[]> splitHopSelector = _ -> PER_HOP;
+
   public BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
   int previousFirstMeterId = MeterIds.DEFAULT_FIRST_ID;
@@ -73,6 +86,9 @@ public final class DataPlaneFixture {
 
   /** Each element commits one appended entry. */
   private final ArrayDeque<Runnable> uncommitted = new ArrayDeque<>();
+
+  /** The shared rules that the next committed record adds. */
+  private final List<LabelRule> allocatedRules = new ArrayList<>();
 
   private long term;
 
@@ -239,12 +255,14 @@ public final class DataPlaneFixture {
    */
   public void appendReservation(int[] route, Runnable commitAction) {
     int[] links = findLinks(route);
+    int splitHop = splitHopSelector.applyAsInt(links);
+    int[] countedLinks = splitHop == PER_HOP ? links : new int[0];
     int[] labels =
-        Arrays.stream(links)
+        Arrays.stream(countedLinks)
             .map(link -> nextLabelByLink[link] + appendedCountByLink[link]++)
             .toArray();
     appendEntry(() -> {
-      Arrays.stream(links).forEach(link -> appendedCountByLink[link]--);
+      Arrays.stream(countedLinks).forEach(link -> appendedCountByLink[link]--);
       commitAction.run();
     });
     long index = (long) log.size() + uncommitted.size();
@@ -253,17 +271,41 @@ public final class DataPlaneFixture {
       slot = usedSlots.nextClearBit(slot + 1);
     }
     appendedSlots.set(slot);
-    announceBlock(index, term, toSequence(index), slot, route, labels);
+    if (splitHop == PER_HOP) {
+      announceBlock(index, term, toSequence(index), slot, route, labels);
+      return;
+    }
+    Demand demand = new Demand(route[0], route[route.length - 1], 1000, null);
+    LabelledPath labelled = labelPath(toSequence(index), demand, links, splitHop, 100);
+    List<NewPath.Allocation> allocations =
+        labelled.newRules().stream()
+            .filter(rule -> rule.revision() == toSequence(index))
+            .map(rule -> new NewPath.Allocation(rule.switchIndex(), rule.label(), rule.action()))
+            .toList();
+    PathVersion path = labelled.path();
+    announceBlock(
+        index,
+        term,
+        toSequence(index),
+        slot,
+        route,
+        new NewPath(LegRole.FORWARD_PRIMARY, links, path.labels(), path.segments(), allocations));
   }
 
   /** Shows the controllers an appended block that reserves {@code route}, without committing it. */
   public void announceBlock(
       long index, long blockTerm, long sequence, int slot, int[] route, int... labels) {
+    NewPath path = new NewPath(LegRole.FORWARD_PRIMARY, findLinks(route), labels, null);
+    announceBlock(index, blockTerm, sequence, slot, route, path);
+  }
+
+  private void announceBlock(
+      long index, long blockTerm, long sequence, int slot, int[] route, NewPath path) {
     Demand demand = new Demand(route[0], route[route.length - 1], 1000, null);
     BlockWriter writer = new BlockWriter();
     writer.startBlock(sequence, 0);
     writer.addCreate(
-        slot, "r" + index, demand, (1 << 19) + (int) index, 100, findLinks(route), labels, false);
+        slot, "r" + index, demand, (1 << 19) + (int) index, 0, 100, List.of(path), false);
     writer.endDecision();
     appendedBlocks.add(new AppendedBlock(index, blockTerm, writer.finishBlock()));
     invariants.onAppended(sequence);
@@ -281,6 +323,7 @@ public final class DataPlaneFixture {
     }
     if (uncommitted.isEmpty()) {
       appendedSlots.clear();
+      segments.clearPlannedRules();
     }
   }
 
@@ -297,6 +340,7 @@ public final class DataPlaneFixture {
     uncommitted.clear();
     appendedSlots.clear();
     Arrays.fill(appendedCountByLink, 0);
+    segments.clearPlannedRules();
     long newTerm = ++term;
     log.add(controller -> controller.applyTerm(newTerm));
   }
@@ -319,7 +363,7 @@ public final class DataPlaneFixture {
             toSequence(index),
             0,
             index,
-            List.of(createPath(bandwidthMbps, route)),
+            List.of(createPath(demand, bandwidthMbps, route)),
             0,
             0,
             route.length - 1));
@@ -328,7 +372,7 @@ public final class DataPlaneFixture {
 
   public void reroute(int slot, long bandwidthMbps, int... route) {
     List<PathVersion> paths = new ArrayList<>(records.get(slot).paths());
-    paths.add(createPath(bandwidthMbps, route));
+    paths.add(createPath(records.get(slot).demand(), bandwidthMbps, route));
     revise(slot, Phase.ACTIVE, bandwidthMbps, paths);
   }
 
@@ -374,7 +418,9 @@ public final class DataPlaneFixture {
           slot,
           Phase.ACTIVE,
           record.bandwidthMbps(),
-          List.of(new PathVersion(revision, path.links(), path.labels(), path.bookedMbps())));
+          List.of(
+              new PathVersion(
+                  revision, path.links(), path.labels(), path.bookedMbps(), path.segments())));
     }
   }
 
@@ -387,7 +433,8 @@ public final class DataPlaneFixture {
   }
 
   private static PathVersion changeBooking(PathVersion path, long bookedMbps) {
-    return new PathVersion(path.revision(), path.links(), path.labels(), bookedMbps);
+    return new PathVersion(
+        path.revision(), path.links(), path.labels(), bookedMbps, path.segments());
   }
 
   private void revise(int slot, Phase phase, long bandwidthMbps, List<PathVersion> paths) {
@@ -427,10 +474,32 @@ public final class DataPlaneFixture {
         paths.isEmpty() ? record.lastHopCount() : paths.getLast().links().length);
   }
 
-  private PathVersion createPath(long bandwidthMbps, int[] route) {
+  private PathVersion createPath(Demand demand, long bandwidthMbps, int[] route) {
     int[] links = findLinks(route);
+    int splitHop = splitHopSelector.applyAsInt(links);
+    if (splitHop != PER_HOP) {
+      long revision = toSequence(log.size() + 1);
+      LabelledPath labelled = labelPath(revision, demand, links, splitHop, bandwidthMbps);
+      for (LabelRule planned : labelled.newRules()) {
+        allocatedRules.add(
+            new LabelRule(
+                planned.switchIndex(),
+                planned.inLink(),
+                planned.label(),
+                revision,
+                planned.action()));
+        segments.commitRule(allocatedRules.getLast());
+      }
+      return labelled.path();
+    }
     int[] labels = Arrays.stream(links).map(link -> nextLabelByLink[link]++).toArray();
     return new PathVersion(toSequence(log.size() + 1), links, labels, bandwidthMbps);
+  }
+
+  private LabelledPath labelPath(
+      long revision, Demand demand, int[] links, int splitHop, long bandwidthMbps) {
+    LabelRule.Deliver service = LabelRule.Deliver.of(demand, LegRole.FORWARD_PRIMARY);
+    return segments.labelPath(revision, links, splitHop, service, bandwidthMbps);
   }
 
   private int[] findLinks(int[] route) {
@@ -442,7 +511,12 @@ public final class DataPlaneFixture {
   private void commit(int slot, ReservationRecord after) {
     ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
     usedSlots.set(slot, after != null);
-    log.add(controller -> controller.applyRecord(slot, after));
+    List<LabelRule> added = List.copyOf(allocatedRules);
+    allocatedRules.clear();
+    List<LabelRule> removed =
+        segments.replacePaths(
+            before == null ? List.of() : before.paths(), after == null ? List.of() : after.paths());
+    log.add(controller -> controller.applyRecord(slot, after, added, removed));
     invariants.onCommitted(before, after);
   }
 }

@@ -27,7 +27,16 @@ import org.netquorum.switchmodel.Packet;
 
 /** Named invariants of the switches' tables. They do not use the production rule layout. */
 public final class DataPlaneInvariants {
+  private enum Outcome {
+    DELIVERED,
+    DROPPED,
+    MISROUTED
+  }
+
   private final DataPlaneFixture fixture;
+
+  /** The committed records by their created revision. */
+  private final Map<Long, ReservationRecord> recordsByCookie = new HashMap<>();
 
   /** By path revision: the restart counts of the switches when the path was appended. */
   private final Map<Long, int[]> restartCounts = new HashMap<>();
@@ -41,7 +50,7 @@ public final class DataPlaneInvariants {
   /** By the revision of a renewed path: the revision that created the path. */
   private final Map<Long, Long> originalRevisions = new HashMap<>();
 
-  /** By label, then by slot: the committed records with that label on any link of any path. */
+  /** By label, then by slot: the committed records with that label on a per-hop path. */
   private final Map<Integer, Map<Integer, ReservationRecord>> recordsByLabel = new HashMap<>();
 
   private boolean hasEarlyRules;
@@ -65,6 +74,11 @@ public final class DataPlaneInvariants {
   void checkCommand(FakeSwitch fake, Role role, Command command) {
     require(role == Role.MASTER, "OnlyMasterWrites", command);
     if (SwitchTables.isStaticCommand(command)) {
+      return;
+    }
+    if ((command instanceof AddRule(FlowRule rule) && SwitchTables.isSharedKey(rule.getKey()))
+        || (command instanceof DeleteRule delete && SwitchTables.isSharedKey(delete.key()))) {
+      checkSharedChange(command);
       return;
     }
     if (command instanceof AddRule(FlowRule rule) && !rule.match().isMpls() && !rule.isDropRule()) {
@@ -109,6 +123,49 @@ public final class DataPlaneInvariants {
         }
       }
     }
+  }
+
+  /** No command may disturb a segment that an ingress rule leads to. */
+  private void checkSharedChange(Command command) {
+    for (ReservationRecord record : fixture.records.values()) {
+      for (FlowRule ingress : findIngressRules(record)) {
+        List<PathVersion> paths = findPaths(record, ingress);
+        if (!paths.isEmpty() && paths.getFirst().segments() != null) {
+          checkDelivery(
+              fixture.getSwitch(record.demand().source()),
+              record,
+              paths,
+              ingress,
+              "NoValidRuleRemoved",
+              command);
+        }
+      }
+    }
+  }
+
+  /** Packets never leave their path, and only a restart of one of its switches drops them. */
+  private void checkDelivery(
+      FakeSwitch source,
+      ReservationRecord record,
+      List<PathVersion> paths,
+      FlowRule ingress,
+      String invariant,
+      Object subject) {
+    Outcome outcome = tracePacket(source.tables, record, paths.getFirst(), ingress);
+    require(outcome != Outcome.MISROUTED, "NoMisrouting", subject);
+    require(
+        outcome == Outcome.DELIVERED || paths.stream().anyMatch(this::isInterrupted),
+        invariant,
+        subject);
+  }
+
+  /** Returns the paths to which {@code ingress} leads. They have the same links. */
+  private List<PathVersion> findPaths(ReservationRecord record, FlowRule ingress) {
+    return record.paths().stream()
+        .filter(path ->
+            fixture.inventory.getSourcePort(path.links()[0]) == ingress.outPort()
+                && Arrays.equals(path.getPushedLabels(), ingress.getLabels()))
+        .toList();
   }
 
   /**
@@ -157,6 +214,11 @@ public final class DataPlaneInvariants {
     streamLabels(after)
         .forEach(label ->
             recordsByLabel.computeIfAbsent(label, _ -> new TreeMap<>()).put(after.slot(), after));
+    if (after == null) {
+      recordsByCookie.remove(before.createdRevision());
+    } else {
+      recordsByCookie.put(after.createdRevision(), after);
+    }
     if (after != null && after.getCurrentPath() != null) {
       recordRestartCounts(after.getCurrentPath().revision());
     }
@@ -172,7 +234,9 @@ public final class DataPlaneInvariants {
   private static IntStream streamLabels(ReservationRecord record) {
     return record == null
         ? IntStream.empty()
-        : record.paths().stream().flatMapToInt(path -> Arrays.stream(path.labels()));
+        : record.paths().stream()
+            .filter(path -> path.segments() == null)
+            .flatMapToInt(path -> Arrays.stream(path.labels()));
   }
 
   private Collection<ReservationRecord> findRecordsWithLabel(int label) {
@@ -189,27 +253,21 @@ public final class DataPlaneInvariants {
   }
 
   private void checkIngress(FakeSwitch source, FlowRule rule) {
-    for (ReservationRecord record : findRecordsWithLabel(rule.outLabel())) {
-      for (PathVersion path : record.paths()) {
-        if (path.labels()[0] == rule.outLabel()) {
-          require(
-              getOriginalRevision(path.revision())
-                  <= DataPlaneFixture.toSequence(fixture.getVisibleIndex()),
-              "VisibleIngress",
-              rule);
-          require(
-              source.meterRates.get(rule.meterId()) <= path.bookedMbps() * 1000,
-              "BookedIngress",
-              rule);
-          require(
-              isInterrupted(path) || isDelivered(source.tables, record, path, rule),
-              "IngressLast",
-              rule);
-          return;
-        }
-      }
-    }
-    require(false, "BookedIngress", rule);
+    ReservationRecord record = recordsByCookie.get(rule.createdRevision());
+    List<PathVersion> paths = record == null ? List.of() : findPaths(record, rule);
+    require(!paths.isEmpty(), "BookedIngress", rule);
+    long visibleSequence = DataPlaneFixture.toSequence(fixture.getVisibleIndex());
+    List<PathVersion> visiblePaths =
+        paths.stream()
+            .filter(path -> getOriginalRevision(path.revision()) <= visibleSequence)
+            .toList();
+    require(!visiblePaths.isEmpty(), "VisibleIngress", rule);
+    long rateKbps = source.meterRates.get(rule.meterId());
+    require(
+        visiblePaths.stream().anyMatch(path -> rateKbps <= path.bookedMbps() * 1000),
+        "BookedIngress",
+        rule);
+    checkDelivery(source, record, paths, rule, "IngressLast", rule);
   }
 
   private boolean isInterrupted(PathVersion path) {
@@ -225,17 +283,18 @@ public final class DataPlaneInvariants {
 
   /** Forwards a packet from {@code ingress}, and returns whether it follows {@code path}. */
   private boolean isDelivered(ReservationRecord record, PathVersion path, FlowRule ingress) {
-    return isDelivered(fixture.getSwitch(record.demand().source()).tables, record, path, ingress);
+    return tracePacket(fixture.getSwitch(record.demand().source()).tables, record, path, ingress)
+        == Outcome.DELIVERED;
   }
 
-  private boolean isDelivered(
+  private Outcome tracePacket(
       SwitchTables tables, ReservationRecord record, PathVersion path, FlowRule ingress) {
     Forwarding forwarding =
         tables.model.traceRule(tables.findModelRule(ingress.getKey()), Lookup.TABLES);
     for (int link : path.links()) {
       if (forwarding.outputs().size() != 1
           || forwarding.outputs().getFirst().port() != fixture.inventory.getSourcePort(link)) {
-        return false;
+        return forwarding.outputs().isEmpty() ? Outcome.DROPPED : Outcome.MISROUTED;
       }
       Packet arrival =
           forwarding
@@ -247,10 +306,15 @@ public final class DataPlaneInvariants {
           forwardPacket(fixture.getSwitch(fixture.inventory.getTarget(link)).tables, arrival);
     }
     TrafficMatch match = record.demand().match();
+    if (forwarding.outputs().isEmpty()) {
+      return Outcome.DROPPED;
+    }
     return forwarding.outputs().size() == 1
-        && forwarding.outputs().getFirst().packet().getLabelCount() == 0
-        && forwarding.outputs().getFirst().port()
-            == (match == null ? FlowRule.LOCAL_PORT : match.egressPort());
+            && forwarding.outputs().getFirst().packet().getLabelCount() == 0
+            && forwarding.outputs().getFirst().port()
+                == (match == null ? FlowRule.LOCAL_PORT : match.egressPort())
+        ? Outcome.DELIVERED
+        : Outcome.MISROUTED;
   }
 
   /** A foreign rule that outranks a hop rule is a fault of the switch, so the hop rule counts. */
@@ -268,7 +332,7 @@ public final class DataPlaneInvariants {
 
   /** Every record is settled, and the tables hold exactly the rules and meters of the records. */
   public void checkConverged() {
-    int ruleCount = 0;
+    int ruleCount = fixture.segments.committed.getRuleCount();
     int meterCount = 0;
     for (ReservationRecord record : fixture.records.values()) {
       require(record.isConfirmed(), "Convergence", record);
@@ -282,7 +346,7 @@ public final class DataPlaneInvariants {
         FakeSwitch source = fixture.getSwitch(record.demand().source());
         long rateKbps = source.meterRates.get(ingress.getFirst().meterId());
         require(rateKbps == record.bandwidthMbps() * 1000, "Convergence", record);
-        ruleCount += path.links().length + 1;
+        ruleCount += (path.segments() == null ? path.links().length : 0) + 1;
         meterCount++;
       } else {
         require(

@@ -23,6 +23,8 @@ import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Gate;
 import org.netquorum.model.GateListener.Report;
 import org.netquorum.model.HandoffTable;
+import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -36,6 +38,7 @@ import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
+import org.netquorum.model.SharedRuleTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
@@ -43,8 +46,8 @@ import org.netquorum.model.SwitchPort;
 import org.netquorum.model.TableKind;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
+import org.netquorum.southbound.confirmation.HopMessages;
 import org.netquorum.southbound.wire.HopBatch;
-import org.netquorum.southbound.wire.HopId;
 
 /** A production {@link Southbound} on a replica that applies the fixture's log, and may lag. */
 public final class FakeController
@@ -79,6 +82,9 @@ public final class FakeController
   /** While true, the replica applies nothing and its reads fail. */
   boolean partitioned;
 
+  /** While false, the replica sees appended blocks, but no commit. */
+  boolean appliesEntries = true;
+
   final Set<Integer> disconnectedIds = new HashSet<>();
   final List<Report> gateReports = new ArrayList<>();
   final Set<Integer> unlistedSwitches = new HashSet<>();
@@ -94,6 +100,7 @@ public final class FakeController
 
   private final DataPlaneFixture fixture;
   private final TreeMap<Integer, ReservationRecord> records = new TreeMap<>();
+  private final FakeSegmentTable.Rules sharedRules = new FakeSegmentTable.Rules();
   private final Map<Integer, Owner> owners = new HashMap<>();
   private final TreeMap<Long, List<Runnable>> visibilityWaits = new TreeMap<>();
   private Inventory inventory = Inventory.EMPTY;
@@ -175,7 +182,7 @@ public final class FakeController
   }
 
   private void applyCommitted() {
-    while (!partitioned && appliedIndex < fixture.log.size()) {
+    while (!partitioned && appliesEntries && appliedIndex < fixture.log.size()) {
       fixture.log.get(appliedIndex++).accept(this);
     }
   }
@@ -219,7 +226,10 @@ public final class FakeController
     ownerListener.accept(new int[] {switchIndex});
   }
 
-  void applyRecord(int slot, ReservationRecord after) {
+  void applyRecord(
+      int slot, ReservationRecord after, List<LabelRule> added, List<LabelRule> removed) {
+    added.forEach(sharedRules::addRule);
+    added.forEach(tableListener::onSharedRuleAdded);
     ReservationRecord before = after == null ? records.remove(slot) : records.put(slot, after);
     tableListener.onRecordChanged(
         new RecordChange()
@@ -227,12 +237,15 @@ public final class FakeController
                 slot,
                 before == null ? null : new RecordBuffer().encode(before),
                 after == null ? null : new RecordBuffer().encode(after)));
+    removed.forEach(sharedRules::removeRule);
+    removed.forEach(tableListener::onSharedRuleRemoved);
     PathVersion path = after == null ? null : after.getCurrentPath();
     if (fixture.bug == SeededBug.INGRESS_FIRST && path != null) {
       HopBatch.Builder batch = HopBatch.newBuilder();
-      for (int hop = 0; hop < path.links().length; hop++) {
+      for (LabelRule rule : listRules(after, LegRole.FORWARD_PRIMARY, path)) {
+        long epoch = getOwner(rule.switchIndex()).epoch();
         batch.addConfirmations(
-            HopId.newBuilder().setSlot(slot).setPathRevision(path.revision()).setIndex(hop));
+            HopMessages.createConfirmation(rule, epoch, appliedTerm, path.revision()));
       }
       receive(id, batch.build().toByteArray());
     }
@@ -368,6 +381,11 @@ public final class FakeController
   @Override
   public ReservationRecord getRecord(int slot) {
     return records.get(slot);
+  }
+
+  @Override
+  public SharedRuleTable getSharedRules() {
+    return sharedRules;
   }
 
   @Override

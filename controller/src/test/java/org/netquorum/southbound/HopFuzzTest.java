@@ -3,13 +3,16 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.MessageFuzzer;
 import org.netquorum.model.PathVersion;
-import org.netquorum.southbound.wire.EarlyConfirmation;
+import org.netquorum.southbound.confirmation.HopMessages;
+import org.netquorum.southbound.wire.ConnectionPeriod;
 import org.netquorum.southbound.wire.HopBatch;
-import org.netquorum.southbound.wire.HopId;
-import org.netquorum.southbound.wire.HopQuery;
+import org.netquorum.southbound.wire.RuleConfirmation;
 
 /**
  * An unchecked exception halts the controller, so a damaged message may only close its connection.
@@ -22,29 +25,21 @@ class HopFuzzTest {
     int slot = fixture.reserve(null, 100, 0, 1, 2, 3);
     fixture.events.runFor(100);
     PathVersion path = fixture.records.get(slot).getCurrentPath();
+    List<LabelRule> rules =
+        fixture
+            .getController(1)
+            .listRules(fixture.records.get(slot), LegRole.FORWARD_PRIMARY, path);
     MessageFuzzer fuzzer = new MessageFuzzer(1);
     int rejectedCount = 0;
     for (int step = 0; step < 20_000; step++) {
-      int hop = step % path.links().length;
-      HopId id =
-          HopId.newBuilder()
-              .setSlot(step % 2)
-              .setPathRevision(path.revision())
-              .setIndex(hop)
-              .build();
+      LabelRule rule = rules.get(step % rules.size());
+      RuleConfirmation confirmation = HopMessages.createConfirmation(rule, 1, 0, path.revision());
       HopBatch batch =
           HopBatch.newBuilder()
-              .addConfirmations(id)
-              .addEarlyConfirmations(
-                  EarlyConfirmation.newBuilder()
-                      .setPathRevision(path.revision())
-                      .setIndex(hop)
-                      .setLink(path.links()[hop]))
-              .addQueries(
-                  HopQuery.newBuilder()
-                      .setHop(id)
-                      .setLink(path.links()[hop])
-                      .setLabel(path.labels()[hop]))
+              .addConfirmations(confirmation)
+              .addQueries(confirmation.getMatch())
+              .addEndedPeriods(
+                  ConnectionPeriod.newBuilder().setSwitchIndex(rule.switchIndex()).setEpoch(1))
               .build();
       int receiverId = 1 + step / 6 % 3;
       try {

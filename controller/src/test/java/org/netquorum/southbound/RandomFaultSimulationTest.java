@@ -7,6 +7,7 @@ import static org.netquorum.southbound.DataPlaneFixture.CONTROLLER_COUNT;
 import static org.netquorum.southbound.DataPlaneFixture.SWITCH_COUNT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -40,6 +41,21 @@ class RandomFaultSimulationTest {
     runSeeds(DataPlaneFixture::startWithFlowCacheLag, true, SEED_COUNT / 2);
   }
 
+  @Test
+  void invariantsHoldAndTablesConvergeWithSegments() {
+    runSeeds(() -> startWithSegments(SeededBug.NONE), true, SEED_COUNT);
+  }
+
+  /**
+   * The links select per-hop rules, one segment or the split hop, so paths also change their kind.
+   */
+  private static DataPlaneFixture startWithSegments(SeededBug bug) {
+    DataPlaneFixture fixture = DataPlaneFixture.start(bug);
+    fixture.splitHopSelector =
+        links -> Math.floorMod(Arrays.hashCode(links), links.length + 1) + DataPlaneFixture.PER_HOP;
+    return fixture;
+  }
+
   @ParameterizedTest
   @CsvSource({
     "INGRESS_FIRST, IngressLast",
@@ -49,6 +65,12 @@ class RandomFaultSimulationTest {
   })
   void seededBugViolatesAnInvariant(SeededBug bug, String expectedText) {
     String message = assertThrows(AssertionError.class, () -> runSeeds(bug, false)).getMessage();
+    assertTrue(message.contains(expectedText), message);
+    message =
+        assertThrows(
+                AssertionError.class,
+                () -> runSeeds(() -> startWithSegments(bug), false, SEED_COUNT))
+            .getMessage();
     assertTrue(message.contains(expectedText), message);
   }
 

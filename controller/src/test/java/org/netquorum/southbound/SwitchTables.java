@@ -71,14 +71,22 @@ public final class SwitchTables implements SwitchHost {
 
   /** Returns whether {@code rule} is ours, and belongs to no path: not even as a capacity probe. */
   public static boolean isStaticRule(FlowRule rule) {
-    return rule.isOwn() && !rule.match().isReservationMatch();
+    return rule.isOwn() && !isPathKey(rule.getKey());
+  }
+
+  private static boolean isPathKey(FlowKey key) {
+    return key.match().isReservationMatch() || isSharedKey(key);
+  }
+
+  public static boolean isSharedKey(FlowKey key) {
+    return key.table() != 0 && key.match().label() != 0;
   }
 
   /** Returns whether {@code command} writes or deletes a rule of {@link #isStaticRule}. */
   public static boolean isStaticCommand(ControllerMessage.Command command) {
     return switch (command) {
       case ControllerMessage.AddRule add -> isStaticRule(add.rule());
-      case ControllerMessage.DeleteRule delete -> !delete.key().match().isReservationMatch();
+      case ControllerMessage.DeleteRule delete -> !isPathKey(delete.key());
       default -> false;
     };
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
 import org.netquorum.model.PortGates;
@@ -199,6 +200,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   /** Callable from any thread. */
   public LinkBookings getBookings() {
     return state.store.getBookings();
+  }
+
+  @Override
+  public @Nullable EncodedRecord viewRecord(int slot) {
+    return state.viewRecord(slot);
   }
 
   @Override

@@ -1,31 +1,35 @@
 package org.netquorum.southbound.confirmation;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.netquorum.inventory.Inventory;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.southbound.wire.EarlyConfirmation;
-import org.netquorum.southbound.wire.HopId;
 
 /**
- * Knows which hops of the paths that start at the owned switches are confirmed.
+ * Knows which rules are confirmed for the unconfirmed paths that start at the owned switches. Each
+ * {@code record} parameter is one direction of a reservation.
  *
- * <p>Hop owners confirm unasked, which is the fast path. A waiting ingress also asks the current
- * owners of the missing hops, repeatedly, which covers lost messages and changes of either owner.
+ * <p>The owner of a rule confirms it unasked to the ingress owner of each new path that uses it,
+ * which is the fast path. A waiting ingress also asks for the missing confirmations, repeatedly,
+ * which covers lost messages and changes of either owner.
  */
 public final class HopConfirmationTracker implements HopExchange.Listener {
   private static final long QUERY_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FIRST_QUERY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long MAX_QUERY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Bounds the messages of one tick. The remaining waits come first in the next one. */
+  /** Bounds the work of one tick. The remaining paths come first in the next one. */
   private static final int MAX_QUERIES_PER_TICK = 8192;
 
   /** The state of all hops of one path. */
@@ -36,187 +40,251 @@ public final class HopConfirmationTracker implements HopExchange.Listener {
     CONFIRMED
   }
 
-  /** The confirmed hops of one path; they may arrive before the record does. */
-  private record Confirmations(long pathRevision, BitSet hops) {}
+  private static final class AwaitedPath {
+    final int source;
+    final DecisionPosition decision;
+    final List<LabelRule> rules;
 
-  private static final class HopWait {
-    final Runnable listener;
-    final ReservationRecord record;
-    final PathVersion path;
-    long queryPeriodNanos = FIRST_QUERY_NANOS;
+    /** By rule: the connection that confirmed it. The path is in {@code pathsByRule} otherwise. */
+    final @Nullable SwitchConnectionId[] connections;
+
+    int missingCount;
+
+    /** Null unless an ingress waits. */
+    @Nullable Runnable listener;
+
+    long queryPeriodNanos;
     long nextQueryNanos;
 
-    HopWait(Runnable listener, ReservationRecord record, PathVersion path, long nowNanos) {
-      this.listener = listener;
-      this.record = record;
-      this.path = path;
-      nextQueryNanos = nowNanos + queryPeriodNanos;
+    AwaitedPath(int source, DecisionPosition decision, List<LabelRule> rules) {
+      this.source = source;
+      this.decision = decision;
+      this.rules = rules;
+      connections = new SwitchConnectionId[rules.size()];
     }
   }
 
   private final Scheduler scheduler;
   private final HopExchange exchange;
-  private final Supplier<Inventory> inventory;
-  private final EarlyConfirmations earlyConfirmations;
+  private final OwnerTable owners;
+  private final ConfirmationStore confirmations;
 
-  /** Only the newest path of each slot is kept, which bounds this map by the number of slots. */
-  private final Int2ObjectOpenHashMap<Confirmations> confirmations = new Int2ObjectOpenHashMap<>();
+  /** The current path of each leg, until the log has its confirmation. */
+  private final Long2ObjectOpenHashMap<AwaitedPath> pathsByLeg = new Long2ObjectOpenHashMap<>();
 
-  private final Int2ObjectLinkedOpenHashMap<HopWait> hopWaits = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<RuleId, Set<AwaitedPath>> pathsByRule = new HashMap<>();
+  private final ObjectLinkedOpenHashSet<AwaitedPath> waitingPaths = new ObjectLinkedOpenHashSet<>();
 
-  public HopConfirmationTracker(
-      Scheduler scheduler, HopExchange exchange, Supplier<Inventory> inventory, OwnerTable owners) {
+  /** Many paths wait for one shared rule, so it is queried at most once per tick. */
+  private Set<RuleId> queriedRules = new HashSet<>();
+
+  public HopConfirmationTracker(Scheduler scheduler, HopExchange exchange, OwnerTable owners) {
     this.scheduler = scheduler;
     this.exchange = exchange;
-    this.inventory = inventory;
-    earlyConfirmations = new EarlyConfirmations(inventory, owners);
+    this.owners = owners;
+    confirmations = new ConfirmationStore(owners);
   }
 
   public void start() {
-    scheduler.repeat(QUERY_TICK_NANOS, this::queryMissingHops);
-    scheduler.repeat(MAX_QUERY_PERIOD_NANOS, earlyConfirmations::discardOlder);
-  }
-
-  public void setAppliedTerm(long term) {
-    earlyConfirmations.setAppliedTerm(term);
+    scheduler.repeat(QUERY_TICK_NANOS, this::queryMissingRules);
+    scheduler.repeat(MAX_QUERY_PERIOD_NANOS, this::discardUnused);
   }
 
   /**
-   * Returns the status of the hops of {@code path}, and runs {@code listener} when it changes and
-   * at each repeated query.
+   * Starts to collect the confirmations of {@code rules}, which are those of the current path of
+   * {@code record}. The term of {@code decision} may be later than that of the path.
+   */
+  public void putPath(ReservationRecord record, DecisionPosition decision, List<LabelRule> rules) {
+    AwaitedPath previous = pathsByLeg.get(computeLegKey(record));
+    if (previous == null || previous.decision.sequence() != decision.sequence()) {
+      removePaths(record);
+      AwaitedPath path = new AwaitedPath(record.demand().source(), decision, rules);
+      pathsByLeg.put(computeLegKey(record), path);
+      updateConfirmations(path);
+    }
+  }
+
+  /**
+   * Returns the status of the hops of {@code path}. While they are not confirmed, it runs {@code
+   * listener} when the status changes and at each repeated query.
    *
    * @param queriesAtOnce whether an earlier owner or session got the unasked confirmations
    */
   public HopStatus awaitHops(
       ReservationRecord record, PathVersion path, boolean queriesAtOnce, Runnable listener) {
     // A logged confirmation proves that an ingress owner has had those of all hops.
-    if (path.revision() <= record.confirmedRevision() || isConfirmed(record.slot(), path)) {
+    if (path.revision() <= record.confirmedRevision()) {
       return HopStatus.CONFIRMED;
     }
-    HopWait wait = hopWaits.get(record.slot());
-    if (wait == null || wait.path.revision() != path.revision()) {
-      wait = new HopWait(listener, record, path, scheduler.getNanos());
-      for (EarlyConfirmation confirmation :
-          earlyConfirmations.removeConfirmations(record.slot(), path.revision())) {
-        acceptEarly(wait, confirmation);
-      }
-      if (isConfirmed(record.slot(), path)) {
-        hopWaits.remove(record.slot());
-        return HopStatus.CONFIRMED;
-      }
-      hopWaits.put(record.slot(), wait);
-      if (queriesAtOnce) {
-        sendQueries(wait);
-      }
+    AwaitedPath awaited = pathsByLeg.get(computeLegKey(record));
+    if (awaited == null || awaited.decision.sequence() != path.revision()) {
+      return HopStatus.PENDING; // The switch has another owner.
     }
-    return wait.queryPeriodNanos > FIRST_QUERY_NANOS ? HopStatus.OVERDUE : HopStatus.PENDING;
+    boolean hasLostConfirmation = updateConfirmations(awaited);
+    if (awaited.missingCount == 0) {
+      endWait(awaited);
+      return HopStatus.CONFIRMED;
+    }
+    boolean startsWait = waitingPaths.add(awaited);
+    awaited.listener = listener;
+    if (startsWait) {
+      awaited.queryPeriodNanos = FIRST_QUERY_NANOS;
+      awaited.nextQueryNanos = scheduler.getNanos() + FIRST_QUERY_NANOS;
+    }
+    if (hasLostConfirmation || (startsWait && queriesAtOnce)) {
+      sendQueries(awaited);
+    }
+    return awaited.queryPeriodNanos > FIRST_QUERY_NANOS ? HopStatus.OVERDUE : HopStatus.PENDING;
   }
 
   /** Ends the wait for a path of {@code record}, but keeps its confirmations for a later wait. */
   public void cancelWait(ReservationRecord record) {
-    HopWait wait = hopWaits.get(record.slot());
-    if (wait != null && wait.path.revision() <= record.revision()) {
-      hopWaits.remove(record.slot());
+    AwaitedPath path = findPath(record);
+    if (path != null) {
+      endWait(path);
     }
   }
 
-  /** Forgets the paths of {@code record}. A later path in its slot may be confirmed already. */
+  /** Forgets the paths of {@code record}. */
   public void removePaths(ReservationRecord record) {
-    cancelWait(record);
-    Confirmations confirmed = confirmations.get(record.slot());
-    if (confirmed != null && confirmed.pathRevision() <= record.revision()) {
-      confirmations.remove(record.slot());
+    AwaitedPath path = findPath(record);
+    if (path != null) {
+      pathsByLeg.remove(computeLegKey(record));
+      releasePath(path);
     }
   }
 
-  @Override
-  public void onConfirmed(HopId hop) {
-    markConfirmed(hop.getSlot(), hop.getPathRevision(), hop.getIndex());
-    HopWait wait = hopWaits.get(hop.getSlot());
-    if (wait != null) {
-      finishIfConfirmed(wait);
+  /** Returns null also if the leg has a path of a later revision of the slot. */
+  private @Nullable AwaitedPath findPath(ReservationRecord record) {
+    AwaitedPath path = pathsByLeg.get(computeLegKey(record));
+    return path != null && path.decision.sequence() <= record.revision() ? path : null;
+  }
+
+  private static long computeLegKey(ReservationRecord record) {
+    return (long) record.legs().getFirst().role().ordinal() << Integer.SIZE | record.slot();
+  }
+
+  private void endWait(AwaitedPath path) {
+    if (path.listener != null) {
+      path.listener = null;
+      waitingPaths.remove(path);
     }
   }
 
-  @Override
-  public void onConfirmedEarly(EarlyConfirmation confirmation) {
-    HopWait wait = hopWaits.get(confirmation.getSlot());
-    if (wait == null || wait.path.revision() != confirmation.getPathRevision()) {
-      earlyConfirmations.addConfirmation(confirmation);
-    } else {
-      acceptEarly(wait, confirmation);
-      finishIfConfirmed(wait);
+  private void releasePath(AwaitedPath path) {
+    endWait(path);
+    for (int index = 0; path.missingCount > 0 && index < path.rules.size(); index++) {
+      removeFromRule(RuleId.of(path.rules.get(index)), path);
     }
   }
 
-  private void acceptEarly(HopWait wait, EarlyConfirmation confirmation) {
-    if (earlyConfirmations.isValid(confirmation, wait.record, wait.path)) {
-      markConfirmed(wait.record.slot(), wait.path.revision(), confirmation.getIndex());
-    }
+  private void removeFromRule(RuleId id, AwaitedPath path) {
+    pathsByRule.computeIfPresent(
+        id, (_, paths) -> paths.remove(path) && paths.isEmpty() ? null : paths);
   }
 
-  private void markConfirmed(int slot, long pathRevision, int hop) {
-    Confirmations confirmed = confirmations.get(slot);
-    if (confirmed == null || confirmed.pathRevision() < pathRevision) {
-      confirmed = new Confirmations(pathRevision, new BitSet());
-      confirmations.put(slot, confirmed);
-    }
-    if (confirmed.pathRevision() == pathRevision) {
-      confirmed.hops().set(hop);
-    }
-  }
-
-  private void finishIfConfirmed(HopWait wait) {
-    if (isConfirmed(wait.record.slot(), wait.path)) {
-      hopWaits.remove(wait.record.slot());
-      wait.listener.run();
-    }
-  }
-
-  private boolean isConfirmed(int slot, PathVersion path) {
-    return findMissingHop(slot, path, 0) >= path.links().length;
-  }
-
-  /** Returns the first unconfirmed hop index from {@code startHop}, which may be past the path. */
-  private int findMissingHop(int slot, PathVersion path, int startHop) {
-    Confirmations confirmed = confirmations.get(slot);
-    return confirmed == null || confirmed.pathRevision() != path.revision()
-        ? startHop
-        : confirmed.hops().nextClearBit(startHop);
-  }
-
-  /** Returns the number of queries. */
-  private int sendQueries(HopWait wait) {
-    int slot = wait.record.slot();
-    int[] links = wait.path.links();
-    int queryCount = 0;
-    for (int hop = findMissingHop(slot, wait.path, 0);
-        hop < links.length;
-        hop = findMissingHop(slot, wait.path, hop + 1)) {
-      exchange.sendQuery(inventory.get().getTarget(links[hop]), slot, wait.path, hop);
-      queryCount++;
-    }
-    return queryCount;
-  }
-
-  private void queryMissingHops() {
-    long nowNanos = scheduler.getNanos();
-    IntArrayList queriedSlots = new IntArrayList();
-    int queryCount = 0;
-    for (var slotWait : hopWaits.int2ObjectEntrySet()) {
-      if (queryCount >= MAX_QUERIES_PER_TICK) {
-        break;
-      }
-      HopWait wait = slotWait.getValue();
-      if (nowNanos - wait.nextQueryNanos < 0) {
+  /**
+   * Drops the confirmations that have ended, and takes stored ones. Returns whether one is lost.
+   */
+  private boolean updateConfirmations(AwaitedPath path) {
+    boolean hasLostConfirmation = false;
+    path.missingCount = 0;
+    for (int index = 0; index < path.rules.size(); index++) {
+      SwitchConnectionId previous = path.connections[index];
+      if (previous != null && confirmations.isCurrent(previous)) {
         continue;
       }
-      wait.listener.run();
-      wait.queryPeriodNanos = Math.min(2 * wait.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
-      wait.nextQueryNanos = nowNanos + wait.queryPeriodNanos;
-      queryCount += sendQueries(wait);
-      queriedSlots.add(slotWait.getIntKey());
+      RuleId id = RuleId.of(path.rules.get(index));
+      if (tryAccept(path, index, confirmations.findConfirmation(id))) {
+        removeFromRule(id, path);
+      } else {
+        path.connections[index] = null;
+        path.missingCount++;
+        pathsByRule.computeIfAbsent(id, _ -> new ObjectLinkedOpenHashSet<>(1)).add(path);
+        hasLostConfirmation |= previous != null;
+      }
     }
-    queriedSlots.forEach(hopWaits::getAndMoveToLast);
+    return hasLostConfirmation;
+  }
+
+  private boolean tryAccept(AwaitedPath path, int index, @Nullable Confirmation confirmation) {
+    if (confirmation == null
+        || !confirmation.confirmsRule(path.rules.get(index), path.decision)
+        || !confirmations.isCurrent(confirmation.connection())) {
+      return false;
+    }
+    path.connections[index] = confirmation.connection();
+    return true;
+  }
+
+  @Override
+  public void onConfirmed(Confirmation confirmation) {
+    confirmations.addConfirmation(confirmation);
+    RuleId id = confirmation.id();
+    for (AwaitedPath path : List.copyOf(pathsByRule.getOrDefault(id, Set.of()))) {
+      for (int index = 0; index < path.rules.size(); index++) {
+        if (path.connections[index] == null
+            && id.equals(RuleId.of(path.rules.get(index)))
+            && tryAccept(path, index, confirmation)) {
+          removeFromRule(id, path);
+          path.missingCount--;
+        }
+      }
+      if (path.missingCount == 0 && path.listener != null) {
+        path.listener.run();
+      }
+    }
+  }
+
+  @Override
+  public void onConnectionEnded(SwitchConnectionId connection) {
+    confirmations.endConnectionsBefore(connection.getNext());
+  }
+
+  private void sendQueries(AwaitedPath path) {
+    for (int index = 0; index < path.rules.size(); index++) {
+      RuleId id = RuleId.of(path.rules.get(index));
+      if (path.connections[index] == null && queriedRules.add(id)) {
+        exchange.sendQuery(id);
+      }
+    }
+  }
+
+  private void queryMissingRules() {
+    long nowNanos = scheduler.getNanos();
+    queriedRules = queriedRules.isEmpty() ? queriedRules : new HashSet<>();
+    List<AwaitedPath> duePaths = new ArrayList<>();
+    int queryCount = 0;
+    for (var paths = waitingPaths.iterator();
+        paths.hasNext() && queryCount < MAX_QUERIES_PER_TICK; ) {
+      AwaitedPath path = paths.next();
+      if (path.missingCount > 0 && nowNanos - path.nextQueryNanos >= 0) {
+        duePaths.add(path);
+        queryCount += path.missingCount;
+      }
+    }
+    for (AwaitedPath path : duePaths) {
+      path.queryPeriodNanos = Math.min(2 * path.queryPeriodNanos, MAX_QUERY_PERIOD_NANOS);
+      path.nextQueryNanos = nowNanos + path.queryPeriodNanos;
+      waitingPaths.addAndMoveToLast(path);
+      updateConfirmations(path);
+      sendQueries(path);
+      if (path.listener != null) {
+        path.listener.run();
+      }
+    }
+  }
+
+  private void discardUnused() {
+    confirmations.discardOlder();
+    pathsByLeg
+        .values()
+        .removeIf(path -> {
+          boolean isUnused = owners.getOwner(path.source).controllerId() != exchange.getLocalId();
+          if (isUnused) {
+            releasePath(path);
+          }
+          return isUnused;
+        });
   }
 }

@@ -4,21 +4,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PathVersion;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.southbound.rules.EarlyRule;
-import org.netquorum.southbound.rules.HopRule;
-import org.netquorum.southbound.wire.EarlyConfirmation;
+import org.netquorum.southbound.wire.ConnectionPeriod;
 import org.netquorum.southbound.wire.HopBatch;
-import org.netquorum.southbound.wire.HopId;
-import org.netquorum.southbound.wire.HopQuery;
 import org.netquorum.southbound.wire.IdentityCheck;
+import org.netquorum.southbound.wire.RuleConfirmation;
+import org.netquorum.southbound.wire.RuleMatch;
 
 /**
  * Carries hop confirmations, queries and identity checks, in one message per peer and flush. The
@@ -26,7 +23,6 @@ import org.netquorum.southbound.wire.IdentityCheck;
  */
 public final class HopExchange {
   private static final int MAX_BATCH_ITEM_COUNT = 8192;
-  private static final int MAX_HOP_INDEX = 1 << 20;
 
   private final Scheduler scheduler;
   private final PeerChannel channel;
@@ -37,15 +33,17 @@ public final class HopExchange {
   private volatile List<Member> members = List.of();
   private final List<Outgoing> outgoing = new ArrayList<>();
   private final HopBatch.@Nullable Builder[] openBatches = new HopBatch.Builder[Member.MAX_ID + 1];
-  private Predicate<HopQuery> installedTest = _ -> false;
+  private volatile DecisionPosition position = new DecisionPosition(0, 0);
+  private long lastConnectionNumber;
+  private ObjIntConsumer<RuleId> queryReceiver = (_, _) -> {};
   private Listener listener = new Listener() {};
   private ObjIntConsumer<IdentityCheck> identityReceiver = (_, _) -> {};
 
   /** Receives the confirmations for the local ingress switches. */
   interface Listener {
-    default void onConfirmed(HopId hop) {}
+    default void onConfirmed(Confirmation confirmation) {}
 
-    default void onConfirmedEarly(EarlyConfirmation confirmation) {}
+    default void onConnectionEnded(SwitchConnectionId connection) {}
   }
 
   private record Outgoing(int controllerId, HopBatch.Builder batch) {}
@@ -59,12 +57,12 @@ public final class HopExchange {
     this.localId = localId;
   }
 
-  /** {@code installedTest} tells whether a local switch holds the rule that a query names. */
+  /** The receivers get the id of the sender. */
   public void start(
-      Predicate<HopQuery> installedTest,
+      ObjIntConsumer<RuleId> queryReceiver,
       Listener listener,
       ObjIntConsumer<IdentityCheck> identityReceiver) {
-    this.installedTest = installedTest;
+    this.queryReceiver = queryReceiver;
     this.listener = listener;
     this.identityReceiver = identityReceiver;
     channel.setReceiver(this::receive);
@@ -80,38 +78,58 @@ public final class HopExchange {
     this.members = List.copyOf(members);
   }
 
-  /** Tells the owner of the path's ingress that the rule of {@code hop} is installed. */
-  public void sendConfirmation(HopRule hop) {
-    getBatch(owners.getOwner(hop.source()).controllerId())
-        .addConfirmations(createId(hop.slot(), hop.pathRevision(), hop.hop()));
+  int getLocalId() {
+    return localId;
   }
 
-  /** Tells the owner of the path's ingress that {@code earlyRule} is installed. */
-  public void sendEarlyConfirmation(EarlyRule earlyRule) {
-    HopRule rule = earlyRule.rule();
-    getBatch(owners.getOwner(rule.source()).controllerId())
-        .addEarlyConfirmations(
-            EarlyConfirmation.newBuilder()
-                .setSlot(rule.slot())
-                .setPathRevision(rule.pathRevision())
-                .setTerm(earlyRule.term())
-                .setIndex(rule.hop())
-                .setLink(earlyRule.link())
-                .setEpoch(earlyRule.epoch())
-                .setLabel(rule.label())
-                .setOutPort(rule.outPort())
-                .setOutLabel(rule.outLabel())
-                .setCreatedRevision(rule.createdRevision()));
+  /** Returns the last decision that this controller has seen. Callable from any thread. */
+  public DecisionPosition getPosition() {
+    return position;
   }
 
-  /** Asks the owner of {@code switchIndex} to confirm {@code hop} if its rule is installed. */
-  void sendQuery(int switchIndex, int slot, PathVersion path, int hop) {
-    getBatch(owners.getOwner(switchIndex).controllerId())
-        .addQueries(
-            HopQuery.newBuilder()
-                .setHop(createId(slot, path.revision(), hop))
-                .setLink(path.links()[hop])
-                .setLabel(path.labels()[hop]));
+  /** State thread only. */
+  public void advancePosition(DecisionPosition seen) {
+    if (!position.hasReached(seen)) {
+      position = seen;
+    }
+  }
+
+  public SwitchConnectionId startConnection(int switchIndex, long epoch) {
+    return new SwitchConnectionId(switchIndex, epoch, ++lastConnectionNumber);
+  }
+
+  /** Tells all controllers that the confirmations of {@code connection} no longer count. */
+  public void endConnection(SwitchConnectionId connection) {
+    ConnectionPeriod period =
+        ConnectionPeriod.newBuilder()
+            .setSwitchIndex(connection.switchIndex())
+            .setEpoch(connection.epoch())
+            .setNumber(connection.number())
+            .build();
+    members.forEach(member -> getBatch(member.id()).addEndedPeriods(period));
+  }
+
+  /** See {@link Confirmation}. */
+  public void sendConfirmation(
+      int controllerId, LabelRule rule, SwitchConnectionId connection, DecisionPosition seen) {
+    getBatch(controllerId).addConfirmations(encodeConfirmation(rule, connection, seen));
+  }
+
+  static RuleConfirmation encodeConfirmation(
+      LabelRule rule, SwitchConnectionId connection, DecisionPosition seen) {
+    return RuleConfirmation.newBuilder()
+        .setMatch(encodeId(RuleId.of(rule)))
+        .setRevision(rule.revision())
+        .setActionCode(Confirmation.encodeAction(rule.action()))
+        .setEpoch(connection.epoch())
+        .setConnectionNumber(connection.number())
+        .setTerm(seen.term())
+        .setSequence(seen.sequence())
+        .build();
+  }
+
+  void sendQuery(RuleId id) {
+    getBatch(owners.getOwner(id.switchIndex()).controllerId()).addQueries(encodeId(id));
   }
 
   public void sendIdentityCheck(int controllerId, IdentityCheck.Builder check) {
@@ -126,15 +144,23 @@ public final class HopExchange {
     }
   }
 
-  private static HopId createId(int slot, long pathRevision, int hop) {
-    return HopId.newBuilder().setSlot(slot).setPathRevision(pathRevision).setIndex(hop).build();
+  private static RuleMatch encodeId(RuleId id) {
+    return RuleMatch.newBuilder()
+        .setSwitchIndex(id.switchIndex())
+        .setInLink(id.inLink())
+        .setLabel(id.label())
+        .build();
+  }
+
+  private static RuleId decodeId(RuleMatch match) {
+    return new RuleId(match.getSwitchIndex(), match.getInLink(), match.getLabel());
   }
 
   private HopBatch.Builder getBatch(int controllerId) {
     HopBatch.Builder batch = openBatches[controllerId];
     if (batch == null
         || batch.getConfirmationsCount()
-                + batch.getEarlyConfirmationsCount()
+                + batch.getEndedPeriodsCount()
                 + batch.getQueriesCount()
                 + batch.getIdentityChecksCount()
             == MAX_BATCH_ITEM_COUNT) {
@@ -172,15 +198,6 @@ public final class HopExchange {
 
   private void receive(int senderId, byte[] message) throws IOException {
     HopBatch batch = HopBatch.parseFrom(message);
-    for (HopId hop : batch.getConfirmationsList()) {
-      validateHopIndex(hop.getIndex());
-    }
-    for (EarlyConfirmation confirmation : batch.getEarlyConfirmationsList()) {
-      validateHopIndex(confirmation.getIndex());
-    }
-    for (HopQuery query : batch.getQueriesList()) {
-      validateHopIndex(query.getHop().getIndex());
-    }
     validateControllerId(batch.getTargetId());
     validateControllerId(batch.getOriginId());
     if (batch.getTargetId() == 0) {
@@ -198,20 +215,23 @@ public final class HopExchange {
     }
   }
 
-  private static void validateHopIndex(int index) throws IOException {
-    if (index < 0 || index > MAX_HOP_INDEX) {
-      throw new IOException("hop index " + index + " must be in the range 0 to " + MAX_HOP_INDEX);
-    }
-  }
-
   private void handleBatch(int senderId, HopBatch batch) {
-    batch.getConfirmationsList().forEach(listener::onConfirmed);
-    batch.getEarlyConfirmationsList().forEach(listener::onConfirmedEarly);
-    batch.getIdentityChecksList().forEach(check -> identityReceiver.accept(check, senderId));
-    for (HopQuery query : batch.getQueriesList()) {
-      if (installedTest.test(query)) {
-        getBatch(senderId).addConfirmations(query.getHop());
-      }
+    for (ConnectionPeriod period : batch.getEndedPeriodsList()) {
+      listener.onConnectionEnded(
+          new SwitchConnectionId(period.getSwitchIndex(), period.getEpoch(), period.getNumber()));
     }
+    for (RuleConfirmation message : batch.getConfirmationsList()) {
+      RuleId id = decodeId(message.getMatch());
+      listener.onConfirmed(
+          new Confirmation(
+              id,
+              message.getRevision(),
+              message.getActionCode(),
+              new SwitchConnectionId(
+                  id.switchIndex(), message.getEpoch(), message.getConnectionNumber()),
+              new DecisionPosition(message.getTerm(), message.getSequence())));
+    }
+    batch.getIdentityChecksList().forEach(check -> identityReceiver.accept(check, senderId));
+    batch.getQueriesList().forEach(match -> queryReceiver.accept(decodeId(match), senderId));
   }
 }

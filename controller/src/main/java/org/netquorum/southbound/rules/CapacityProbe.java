@@ -6,6 +6,7 @@ import java.util.function.IntConsumer;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.rules.DesiredState.MeterRate;
 import org.netquorum.southbound.session.OwnedSwitch;
 
@@ -69,9 +70,7 @@ final class CapacityProbe {
     int port = links.length == 0 ? FlowRule.LOCAL_PORT : inventory.getSourcePort(links[0]);
     for (int index = 0; entries.size() < count; index++) {
       FlowRule rule =
-          table
-              .getPipeline()
-              .createHopRule(port, IN_LABEL, 0, OUT_LABEL, port)
+          TransitRules.createHopRule(table.getPipeline(), port, IN_LABEL, 0, OUT_LABEL, port)
               .withPriority(1 + index);
       ProbeEntry entry = new ProbeEntry(table, rule);
       // An earlier probe may still hold the key.

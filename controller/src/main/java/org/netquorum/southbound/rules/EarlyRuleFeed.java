@@ -6,6 +6,9 @@ import java.util.concurrent.Executor;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -13,11 +16,13 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.BlockReader;
 import org.netquorum.reservation.state.Operation;
+import org.netquorum.southbound.confirmation.DecisionPosition;
+import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.session.OwnedSwitches;
 
 /**
  * Reads, on the state thread, the hop rules of the owned switches from appended blocks, so that
- * they are installed while the commit is in flight.
+ * they are installed and confirmed while the commit is in flight.
  *
  * <p>An early rule stays until its sequence number, or an entry of a higher term, is applied.
  * Truncation does not end it, since a later leader may still commit its block. Neither does its log
@@ -33,6 +38,7 @@ public final class EarlyRuleFeed implements ReplicatedLog.Listener {
   private final SwitchSelection owned;
   private final Executor toSwitchThread;
   private final OwnedSwitches switches;
+  private final HopExchange exchange;
   private final BlockReader reader = new BlockReader();
   private final ArrayDeque<EarlyRule> rules = new ArrayDeque<>();
 
@@ -42,13 +48,15 @@ public final class EarlyRuleFeed implements ReplicatedLog.Listener {
       OwnerTable owners,
       SwitchSelection owned,
       Executor toSwitchThread,
-      OwnedSwitches switches) {
+      OwnedSwitches switches,
+      HopExchange exchange) {
     this.log = log;
     this.reservations = reservations;
     this.owners = owners;
     this.owned = owned;
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
+    this.exchange = exchange;
   }
 
   @Override
@@ -63,10 +71,8 @@ public final class EarlyRuleFeed implements ReplicatedLog.Listener {
       for (Operation operation = reader.nextOperation();
           operation != null;
           operation = reader.nextOperation()) {
-        if (operation == Operation.CREATE && hasOwnedHop()) {
-          addRules(term, reader.getSequence(), reader.decodeDemand());
-        } else if (operation == Operation.MOVE && hasOwnedHop()) {
-          addRulesOfMove(term);
+        if ((operation == Operation.CREATE || operation == Operation.MOVE) && hasOwnedHop()) {
+          addPaths(new DecisionPosition(term, reader.getSequence()), operation == Operation.CREATE);
         }
       }
     }
@@ -75,15 +81,17 @@ public final class EarlyRuleFeed implements ReplicatedLog.Listener {
   /** Runs after {@link RuleFeed} has passed on the rules of all applied entries. */
   @Override
   public void onProgress() {
+    long sequence = reservations.getLastSequence();
+    exchange.advancePosition(new DecisionPosition(log.getAppliedTerm(), sequence));
     while (!rules.isEmpty()
-        && (rules.element().rule().pathRevision() <= reservations.getLastSequence()
+        && (rules.element().hop().rule().revision() <= sequence
             || rules.element().term() < log.getAppliedTerm())) {
       EarlyRule rule = rules.remove();
       toSwitchThread.execute(() -> switches.removeEarlyRule(rule));
     }
   }
 
-  /** Returns false also if the path has a link that an uncommitted inventory change adds. */
+  /** Returns false also if a path has a link that an uncommitted inventory change adds. */
   private boolean hasOwnedHop() {
     int linkCount = reservations.getInventory().getDirectedLinkCount();
     boolean hasOwnedHop = false;
@@ -96,30 +104,56 @@ public final class EarlyRuleFeed implements ReplicatedLog.Listener {
     return hasOwnedHop;
   }
 
-  /** Skips a record whose creation is not applied, since the rules need its demand. */
-  private void addRulesOfMove(long term) {
-    ReservationRecord record = reservations.getRecord(reader.getSlot());
-    if (record != null && record.phase() != ReservationRecord.Phase.RELEASED) {
-      addRules(term, record.createdRevision(), record.demand());
+  private void addPaths(DecisionPosition decision, boolean isCreation) {
+    exchange.advancePosition(decision);
+    for (int index = 0; index < reader.getAllocationCount(); index++) {
+      if (owned.switches.get(reader.getAllocatedSwitch(index))) {
+        addRule(HopRule.ofShared(reader.decodeAllocatedRule(index)), decision.term());
+      }
+    }
+    Inventory inventory = reservations.getInventory();
+    for (int index = 0; index < reader.getPathCount(); index++) {
+      PathVersion path = reader.decodePath(index);
+      if (path.segments() == null) {
+        addPerHopRules(decision, isCreation, path, reader.getPathRole(index));
+      }
+      Subscription subscription =
+          new Subscription(
+              owners.getOwner(inventory.getSource(path.links()[0])).controllerId(),
+              decision,
+              EntryPriority.NEW);
+      owned.forEachRuleId(
+          inventory,
+          path,
+          id -> toSwitchThread.execute(() -> switches.subscribe(id, subscription)));
     }
   }
 
-  private void addRules(long term, long createdRevision, Demand demand) {
-    Inventory inventory = reservations.getInventory();
-    PathVersion path = reader.decodePath();
-    for (int hop = 0; hop < path.links().length && rules.size() < MAX_RULE_COUNT; hop++) {
-      int link = path.links()[hop];
-      if (owned.incomingLinks.get(link)) {
-        EarlyRule rule =
-            new EarlyRule(
-                RuleLayout.getHopRule(
-                    inventory, createdRevision, reader.getSlot(), demand, path, hop),
-                link,
-                term,
-                owners.getOwner(inventory.getTarget(link)).epoch());
-        rules.add(rule);
-        toSwitchThread.execute(() -> switches.putEarlyRule(rule));
+  /** Skips the move of a record whose creation is not applied, since the rules need its demand. */
+  private void addPerHopRules(
+      DecisionPosition decision, boolean isCreation, PathVersion path, LegRole role) {
+    EncodedRecord record = isCreation ? null : reservations.viewRecord(reader.getSlot());
+    if (!isCreation && (record == null || record.getPhase() == ReservationRecord.Phase.RELEASED)) {
+      return;
+    }
+    long createdRevision = record == null ? decision.sequence() : record.getCreatedRevision();
+    Demand demand = record == null ? reader.decodeDemand() : record.decodeDemand();
+    for (LabelRule rule :
+        path.listRules(
+            reservations.getInventory(),
+            reservations.getSharedRules(),
+            LabelRule.Deliver.of(demand, role))) {
+      if (owned.switches.get(rule.switchIndex())) {
+        addRule(new HopRule(rule, createdRevision), decision.term());
       }
+    }
+  }
+
+  private void addRule(HopRule hop, long term) {
+    if (rules.size() < MAX_RULE_COUNT) {
+      EarlyRule rule = new EarlyRule(hop, term);
+      rules.add(rule);
+      toSwitchThread.execute(() -> switches.getRules(hop.rule().switchIndex()).putEarlyRule(rule));
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 
@@ -15,16 +17,31 @@ public enum EntryPriority {
   /** See {@link CapacityProbe}. */
   PROBE;
 
-  /** Returns the priority of the rules of {@code path}. */
+  /** Returns the priority of the rules of {@code path}; {@code record} is one direction. */
   static EntryPriority of(ReservationRecord record, PathVersion path) {
-    long confirmedRevision = record.confirmedRevision();
-    if (path.revision() <= confirmedRevision) {
+    PathVersion current = record.getCurrentPath();
+    return of(
+        path.revision(),
+        record.confirmedRevision(),
+        record.paths().getFirst().revision(),
+        current != null && current.revision() == path.revision());
+  }
+
+  static EntryPriority of(EncodedRecord record, int path) {
+    LegRole role = record.getPathRole(path);
+    return of(
+        record.getPathRevision(path),
+        record.getConfirmedRevision(role),
+        record.getPathRevision(record.findNextPath(role, record.getFirstPath())),
+        record.isCurrentPath(path));
+  }
+
+  private static EntryPriority of(
+      long pathRevision, long confirmedRevision, long oldestPathRevision, boolean isCurrent) {
+    if (pathRevision <= confirmedRevision) {
       return CONFIRMED;
     }
-    return confirmedRevision != 0
-            && record.paths().getFirst().revision() > confirmedRevision
-            && record.phase() == ReservationRecord.Phase.ACTIVE
-            && record.paths().getLast().revision() == path.revision()
+    return confirmedRevision != 0 && oldestPathRevision > confirmedRevision && isCurrent
         ? INTERRUPTED
         : NEW;
   }

@@ -1,13 +1,15 @@
 package org.netquorum.southbound.rules;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.wire.HopId;
 
 /**
- * The transit or egress rule for one (port, label). It is confirmed to the ingress once held.
+ * The transit or egress rule for one match, shared or of one path. Once the switch holds it, it is
+ * confirmed to the controllers that have subscribed.
  *
  * <p>An early rule keeps the match until its log entry is decided, even against a committed rule,
  * because an ingress may rely on its confirmation.
@@ -17,8 +19,14 @@ final class HopEntry extends RuleEntry {
   private @Nullable HopRule committed;
   private @Nullable EarlyRule earlyRule;
   private EntryPriority priority = EntryPriority.NEW;
-  private boolean isConfirmationDue;
-  private boolean isEarlyRuleConfirmed;
+
+  /** The ids of the controllers that wait for a confirmation. */
+  private @Nullable BitSet subscriberIds;
+
+  /** Of the last confirmation. It saves a second one when the path of an early rule commits. */
+  private @Nullable DecisionPosition confirmedPosition;
+
+  private int confirmedId;
 
   /** The installed rule, in this compact form if it was a desired one. */
   private @Nullable HopRule installedHop;
@@ -30,16 +38,21 @@ final class HopEntry extends RuleEntry {
     this.key = key;
   }
 
-  void setCommitted(@Nullable HopRule rule, EntryPriority rulePriority) {
-    committed = rule;
-    priority = rulePriority;
-    isConfirmationDue =
-        priority != EntryPriority.CONFIRMED && !(isEarlyRuleConfirmed && isEarlyRuleCommitted());
+  @Nullable HopRule getCommitted() {
+    return committed;
   }
 
-  /** The log has the confirmation of the rule's path. */
-  void markConfirmed() {
-    setCommitted(committed, EntryPriority.CONFIRMED);
+  void setCommitted(@Nullable HopRule rule, EntryPriority rulePriority) {
+    if (rule == null || !rule.equals(getTarget())) {
+      confirmedPosition = null;
+    }
+    committed = rule;
+    priority = rulePriority;
+  }
+
+  /** A rule has the highest priority of the paths that use it. */
+  void raisePriority(EntryPriority pathPriority) {
+    priority = pathPriority.precedes(priority) ? pathPriority : priority;
   }
 
   @Nullable EarlyRule getEarlyRule() {
@@ -47,13 +60,25 @@ final class HopEntry extends RuleEntry {
   }
 
   void setEarlyRule(@Nullable EarlyRule rule) {
+    if (!isTargetCommitted()) {
+      confirmedPosition = null;
+    }
     earlyRule = rule;
-    isEarlyRuleConfirmed = false;
   }
 
   /** Returns the rule that the switch must hold, or null if it must hold none. */
-  @Nullable HopRule getTarget() {
-    return earlyRule == null ? committed : earlyRule.rule();
+  private @Nullable HopRule getTarget() {
+    return earlyRule == null ? committed : earlyRule.hop();
+  }
+
+  private boolean isTargetCommitted() {
+    return committed != null && committed.equals(getTarget());
+  }
+
+  @Override
+  void reset() {
+    super.reset();
+    confirmedPosition = null;
   }
 
   @Override
@@ -94,20 +119,37 @@ final class HopEntry extends RuleEntry {
     return !isClaimed() && hasInstalledRule() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;
   }
 
-  boolean isInstalled(HopId hop) {
-    return committed != null
+  /** Returns whether {@code controllerId} was sent a confirmation for {@code decision}. */
+  boolean wasConfirmed(int controllerId, DecisionPosition decision) {
+    return confirmedId == controllerId
+        && confirmedPosition != null
+        && confirmedPosition.term() == decision.term()
+        && confirmedPosition.hasReached(decision);
+  }
+
+  /** Sends {@code controllerId} one confirmation, now or when the switch holds the rule. */
+  void subscribe(int controllerId) {
+    HopRule target = getTarget();
+    if (target == null) {
+      return;
+    }
+    if (table.isAttached()
         && stage != Stage.IN_FLIGHT
-        && committed.slot() == hop.getSlot()
-        && committed.pathRevision() == hop.getPathRevision()
-        && (earlyRule == null || isEarlyRuleCommitted())
-        && holdsRule(committed)
-        && table.getStaticRules().awaitDropRule(this);
+        && getSupersededRule() == null
+        && holdsRule(target)
+        && awaitStaticRules(target)) {
+      sendConfirmation(controllerId, target);
+    } else {
+      subscriberIds = subscriberIds == null ? new BitSet() : subscriberIds;
+      subscriberIds.set(controllerId);
+    }
   }
 
   @Override
   @Nullable DesiredState update() {
     HopRule target = getTarget();
     if (target == null) {
+      subscriberIds = null;
       return DesiredState.EMPTY;
     }
     if (!holdsRule(target)) {
@@ -115,10 +157,17 @@ final class HopEntry extends RuleEntry {
     }
     installedHop = target;
     otherInstalledRule = null;
-    if (table.getStaticRules().awaitDropRule(this)) {
-      sendConfirmation();
+    if (subscriberIds != null && awaitStaticRules(target)) {
+      subscriberIds.stream().forEach(controllerId -> sendConfirmation(controllerId, target));
+      subscriberIds = null;
     }
     return null;
+  }
+
+  private boolean awaitStaticRules(HopRule target) {
+    return target.needsSegmentRules()
+        ? table.getStaticRules().awaitSegmentRules(this)
+        : table.getStaticRules().awaitDropRule(this);
   }
 
   private boolean holdsRule(HopRule rule) {
@@ -127,43 +176,38 @@ final class HopEntry extends RuleEntry {
   }
 
   private FlowRule createRule(HopRule rule) {
-    return rule.toFlowRule(table.getPipeline());
+    return rule.toFlowRule(table.getPipeline(), table.getContext().inventory().get());
   }
 
   @Override
   boolean needsRule(FlowKey removedKey, long cookie) {
     HopRule target = getTarget();
-    return target != null && FlowRule.createCookie(target.createdRevision()) == cookie;
+    return target != null && FlowRule.createCookie(target.cookieRevision()) == cookie;
   }
 
-  private void sendConfirmation() {
+  private void sendConfirmation(int controllerId, HopRule target) {
     HopExchange exchange = table.getContext().hopExchange();
-    if (committed != null && (earlyRule == null || isEarlyRuleCommitted())) {
-      if (isConfirmationDue) {
-        isConfirmationDue = false;
-        exchange.sendConfirmation(committed);
-      }
-    } else if (earlyRule != null && !isEarlyRuleConfirmed) {
-      isEarlyRuleConfirmed = true;
-      exchange.sendEarlyConfirmation(earlyRule);
+    DecisionPosition position = exchange.getPosition();
+    if (earlyRule != null && !isTargetCommitted()) {
+      position = new DecisionPosition(earlyRule.term(), position.sequence());
     }
+    confirmedId = controllerId;
+    confirmedPosition = position;
+    exchange.sendConfirmation(controllerId, target.rule(), table.getConnectionId(), position);
   }
 
   @Override
   void onRefused(TableChange change, boolean isFinal) {
-    FlowRule installed = getInstalledRule();
-    if (isFinal
-        && committed != null
-        && (installed == null
-            || !createRule(committed).equals(table.getPipeline().convertRule(installed)))) {
-      table
-          .getContext()
-          .missingRuleListener()
-          .onRuleMissing(committed.slot(), committed.pathRevision());
+    if (isFinal && committed != null && priority == EntryPriority.CONFIRMED && isLost(committed)) {
+      table.getContext().lostRules().addRule(committed.getId());
     }
   }
 
-  private boolean isEarlyRuleCommitted() {
-    return committed != null && earlyRule != null && committed.equals(earlyRule.rule());
+  /** A per-hop rule in the form of an earlier release still forwards. */
+  private boolean isLost(HopRule rule) {
+    FlowRule installed = getInstalledRule();
+    return installed == null
+        || rule.rule().isShared()
+        || !createRule(rule).equals(table.getPipeline().convertRule(installed));
   }
 }

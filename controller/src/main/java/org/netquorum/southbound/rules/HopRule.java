@@ -1,45 +1,78 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.LabelRule;
+import org.netquorum.southbound.confirmation.RuleId;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TransitRules;
 
 /**
- * The transit or egress rule of one hop of a path. It is flat, because it lives as long as the
- * path.
+ * A transit or egress rule, shared or of one path.
  *
- * @param outLabel 0 to pop the label
- * @param source the ingress switch of the path
+ * @param cookieRevision that of a shared rule, or else the created revision of the reservation,
+ *     which outlasts the renewal of a path
  */
-public record HopRule(
-    int inPort,
-    int label,
-    int outPort,
-    int outLabel,
-    long createdRevision,
-    int slot,
-    long pathRevision,
-    int hop,
-    int source) {
+public record HopRule(LabelRule rule, long cookieRevision) {
+  /** The input port in the key of a shared rule. */
+  static final int ANY_PORT = 0;
+
+  static HopRule ofShared(LabelRule rule) {
+    return new HopRule(rule, rule.revision());
+  }
 
   /** Packs the match of a hop rule into a map key. */
   static long createKey(int inPort, int label) {
     return (long) inPort << 32 | label;
   }
 
-  static long createKey(FlowMatch match) {
-    return createKey(match.inPort(), match.label());
+  static long createKey(Inventory inventory, RuleId id) {
+    return createKey(id.isShared() ? ANY_PORT : inventory.getTargetPort(id.inLink()), id.label());
   }
 
+  static boolean isSharedKey(long key) {
+    return key >>> 32 == ANY_PORT;
+  }
+
+  /** {@code key} must not be that of a shared rule. */
   static FlowMatch createMatch(long key) {
     return FlowMatch.ofLabel((int) (key >>> 32), (int) key);
   }
 
-  long getKey() {
-    return createKey(inPort, label);
+  public RuleId getId() {
+    return RuleId.of(rule);
   }
 
-  FlowRule toFlowRule(Pipeline pipeline) {
-    return pipeline.createHopRule(inPort, label, createdRevision, outLabel, outPort);
+  /** Returns whether packets reach or leave the rule through the static rules of segments. */
+  boolean needsSegmentRules() {
+    return rule.isShared()
+        || (rule.action() instanceof LabelRule.Deliver deliver
+            && deliver.payload() == Payload.ETHERNET);
+  }
+
+  FlowRule toFlowRule(Pipeline pipeline, Inventory inventory) {
+    int label = rule.label();
+    boolean isShared = rule.isShared();
+    int inPort = isShared ? ANY_PORT : inventory.getTargetPort(rule.inLink());
+    return switch (rule.action()) {
+      case LabelRule.Pop _ -> TransitRules.createPopRule(pipeline, label, cookieRevision);
+      case LabelRule.Swap(int outLink, int nextLabel) -> {
+        int outPort = inventory.getSourcePort(outLink);
+        yield isShared
+            ? TransitRules.createSwapRule(pipeline, label, cookieRevision, nextLabel, outPort)
+            : TransitRules.createHopRule(
+                pipeline, inPort, label, cookieRevision, nextLabel, outPort);
+      }
+      case LabelRule.Deliver deliver -> {
+        int port = deliver.egressPort() == 0 ? FlowRule.LOCAL_PORT : deliver.egressPort();
+        yield isShared
+            ? TransitRules.createServiceRule(
+                pipeline, label, cookieRevision, deliver.payload(), port)
+            : TransitRules.createEgressRule(
+                pipeline, inPort, label, cookieRevision, deliver.payload(), port);
+      }
+    };
   }
 }

@@ -230,8 +230,9 @@ record IngressState(
     return null;
   }
 
+  /** Paths on the same segments have equal ingress rules, which lead to the newest of them. */
   private @Nullable PathVersion findInstalledPath(ReservationRecord record) {
-    for (PathVersion path : record.paths()) {
+    for (PathVersion path : record.paths().reversed()) {
       if (leadsTo(record, path)) {
         return path;
       }

@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -7,12 +9,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.Executor;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
+import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
@@ -23,6 +27,8 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.confirmation.DecisionPosition;
+import org.netquorum.southbound.confirmation.RuleId;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
 import org.netquorum.southbound.session.Takeover;
@@ -45,6 +51,7 @@ public final class RuleFeed implements ReservationTable.Listener {
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
   private final TableRotation rotation;
+  private final HopRuleFeed hops;
 
   /** The owned switches whose tables are loaded. */
   private final SwitchSelection owned;
@@ -60,6 +67,7 @@ public final class RuleFeed implements ReservationTable.Listener {
   /** The switches of the running scan. */
   private SwitchSelection scanning = new SwitchSelection();
 
+  private final RecordChange scannedRecord = new RecordChange();
   private boolean scanScheduled;
   private long lastAwaitedIndex;
 
@@ -81,6 +89,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.toSwitchThread = toSwitchThread;
     this.switches = switches;
     this.inventoryListener = inventoryListener;
+    hops = new HopRuleFeed(log, reservations, owners, toSwitchThread, switches);
     rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
   }
 
@@ -165,6 +174,10 @@ public final class RuleFeed implements ReservationTable.Listener {
     if (!reservations.getGates().isEmpty()) {
       sendGates(switchIndex);
     }
+    reservations
+        .getSharedRules()
+        .forEachRule(
+            switchIndex, rule -> hops.putRule(HopRule.ofShared(rule), EntryPriority.CONFIRMED));
     if (!scanScheduled) {
       scanScheduled = true;
       scheduler.execute(this::startScan);
@@ -203,7 +216,11 @@ public final class RuleFeed implements ReservationTable.Listener {
     unscanned = new BitSet();
     BitSet slots = new BitSet();
     ReservationIndex index = reservations.getIndex();
-    scanning.switches.stream().forEach(source -> index.forEachFromSwitch(source, slots::set));
+    scanning.switches.stream()
+        .forEach(switchIndex -> {
+          index.forEachFromSwitch(switchIndex, slots::set);
+          index.forEachToSwitch(switchIndex, slots::set);
+        });
     scanning.incomingLinks.stream().forEach(link -> index.forEachOnLink(link, slots::set));
     scanSlots(slots.stream().iterator());
   }
@@ -211,9 +228,10 @@ public final class RuleFeed implements ReservationTable.Listener {
   /** Sends the existing records in short tasks; concurrent changes arrive through the listener. */
   private void scanSlots(PrimitiveIterator.OfInt slots) {
     for (int count = 0; count < RECORDS_PER_SCAN_TASK && slots.hasNext(); count++) {
-      ReservationRecord record = reservations.getRecord(slots.nextInt());
+      int slot = slots.nextInt();
+      EncodedRecord record = reservations.viewRecord(slot);
       if (record != null) {
-        sendAdditions(null, record, scanning);
+        sendChanges(scannedRecord.reset(slot, null, record), scanning);
       }
     }
     if (slots.hasNext() && !scanning.switches.isEmpty()) {
@@ -231,78 +249,63 @@ public final class RuleFeed implements ReservationTable.Listener {
   }
 
   @Override
+  public void onSharedRuleAdded(LabelRule rule) {
+    if (owned.switches.get(rule.switchIndex())) {
+      hops.putRule(HopRule.ofShared(rule), EntryPriority.NEW);
+    }
+  }
+
+  @Override
+  public void onSharedRuleRemoved(LabelRule rule) {
+    if (owned.switches.get(rule.switchIndex())) {
+      hops.removeRule(RuleId.of(rule), rule.revision());
+    }
+  }
+
+  @Override
   public void onRecordChanged(RecordChange change) {
-    if (!owned.hasChangedRule(change)) {
-      return;
-    }
-    ReservationRecord before = change.decodeBefore();
-    ReservationRecord after = change.decodeAfter();
-    if (before != null) {
-      sendRemovals(before, after);
-    }
-    if (after != null) {
-      sendAdditions(before, after, owned);
-    }
+    sendChanges(change, owned);
   }
 
-  private void sendRemovals(ReservationRecord before, @Nullable ReservationRecord after) {
-    if (!isSameReservation(before, after) && owned.switches.get(before.demand().source())) {
-      toSwitchThread.execute(
-          () -> switches.getRules(before.demand().source()).removeIngress(before));
-    }
-    for (PathVersion path : before.paths()) {
-      if (!isTruncated(before, path)
-          && !(isSameReservation(before, after) && hasHopRules(after, path))) {
-        forEachOwnedHop(path, RuleTable::removeHop);
+  private void sendChanges(RecordChange change, SwitchSelection selection) {
+    EncodedRecord before = change.getBefore();
+    EncodedRecord after = change.getAfter();
+    hops.sendChanges(before, after, selection);
+    if (before != null
+        && (after == null || after.getCreatedRevision() != before.getCreatedRevision())
+        && hasSelectedIngress(before, selection)) {
+      for (ReservationRecord record : List.of(requireNonNull(change.decodeBefore()))) {
+        int source = record.demand().source();
+        if (selection.switches.get(source)) {
+          toSwitchThread.execute(() -> switches.getRules(source).removeIngress(record));
+        }
       }
     }
-  }
-
-  /** Runs {@code action} on the switch thread with the table and the key of each owned hop. */
-  private void forEachOwnedHop(PathVersion path, ObjLongConsumer<RuleTable> action) {
-    Inventory inventory = reservations.getInventory();
-    for (int hop = 0; hop < path.links().length; hop++) {
-      int link = path.links()[hop];
-      if (owned.incomingLinks.get(link)) {
-        int switchIndex = inventory.getTarget(link);
-        long key = RuleLayout.getHopKey(inventory, link, path.labels()[hop]);
-        toSwitchThread.execute(() -> action.accept(switches.getRules(switchIndex), key));
+    if (after != null && hasSelectedIngress(after, selection)) {
+      for (ReservationRecord record : List.of(requireNonNull(change.decodeAfter()))) {
+        if (selection.switches.get(record.demand().source())) {
+          sendIngress(record);
+        }
       }
     }
   }
 
-  private void sendAdditions(
-      @Nullable ReservationRecord before, ReservationRecord after, SwitchSelection selection) {
-    int source = after.demand().source();
-    for (PathVersion path : after.paths()) {
-      if (isTruncated(after, path)) {
-        continue;
-      }
-      if (before == null || !isSameReservation(after, before) || !hasPath(before, path)) {
-        sendHops(after, path, selection);
-      } else if (before.confirmedRevision() < path.revision()
-          && path.revision() <= after.confirmedRevision()) {
-        forEachOwnedHop(path, RuleTable::markHopConfirmed);
-      }
-    }
-    if (selection.switches.get(source)) {
-      awaitVisibility(after.modifiedIndex());
-      long appliedTerm = log.getAppliedTerm();
-      toSwitchThread.execute(() -> switches.putIngress(after, appliedTerm));
-    }
+  private static boolean hasSelectedIngress(EncodedRecord record, SwitchSelection selection) {
+    return selection.switches.get(record.getSource())
+        || (record.hasLeg(LegRole.REVERSE_PRIMARY)
+            && selection.switches.get(record.getDestination()));
   }
 
-  private void sendHops(ReservationRecord record, PathVersion path, SwitchSelection selection) {
-    Inventory inventory = reservations.getInventory();
-    EntryPriority priority = EntryPriority.of(record, path);
-    for (int hop = 0; hop < path.links().length; hop++) {
-      if (!selection.incomingLinks.get(path.links()[hop])) {
-        continue;
-      }
-      int switchIndex = inventory.getTarget(path.links()[hop]);
-      HopRule rule = RuleLayout.getHopRule(inventory, record, path, hop);
-      toSwitchThread.execute(() -> switches.getRules(switchIndex).putHop(rule, priority));
+  /** {@code record} is one direction of a reservation. */
+  private void sendIngress(ReservationRecord record) {
+    awaitVisibility(record.modifiedIndex());
+    PathVersion path = record.getCurrentPath();
+    if (path != null && path.revision() > record.confirmedRevision()) {
+      DecisionPosition decision = new DecisionPosition(log.getAppliedTerm(), path.revision());
+      List<LabelRule> rules = reservations.listRules(record, LegRole.FORWARD_PRIMARY, path);
+      toSwitchThread.execute(() -> switches.putUnconfirmedPath(record, decision, rules));
     }
+    toSwitchThread.execute(() -> switches.getRules(record.demand().source()).putIngress(record));
   }
 
   private void awaitVisibility(long logIndex) {
@@ -319,40 +322,5 @@ public final class RuleFeed implements ReservationTable.Listener {
 
   private void sendVisibleIndex(long index) {
     toSwitchThread.execute(() -> switches.onVisible(index));
-  }
-
-  private boolean isTruncated(ReservationRecord record, PathVersion path) {
-    return path.links().length == 1
-        && reservations.getInventory().getTarget(path.links()[0]) != record.demand().destination();
-  }
-
-  private static boolean isSameReservation(
-      ReservationRecord record, @Nullable ReservationRecord other) {
-    return other != null && other.createdRevision() == record.createdRevision();
-  }
-
-  /** A renewed path has another revision, but the same rules. */
-  private static boolean hasHopRules(@Nullable ReservationRecord record, PathVersion path) {
-    if (record != null) {
-      for (PathVersion candidate : record.paths()) {
-        if (Arrays.equals(candidate.labels(), path.labels())
-            && Arrays.equals(candidate.links(), path.links())) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  private static boolean hasPath(@Nullable ReservationRecord record, PathVersion path) {
-    if (record != null) {
-      for (PathVersion candidate : record.paths()) {
-        if (candidate.revision() == path.revision()
-            && candidate.links().length == path.links().length) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

@@ -21,24 +21,29 @@ import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.RevalidationTracker;
+import org.netquorum.southbound.confirmation.RuleId;
 import org.netquorum.southbound.confirmation.SentinelPool;
+import org.netquorum.southbound.confirmation.SwitchConnectionId;
 import org.netquorum.southbound.foreign.ForeignRules;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.rules.TableEntry.Stage;
-import org.netquorum.southbound.wire.HopId;
 
 /**
  * The entries of one owned switch. What they desire outlasts connections. What the switch holds is
  * known only while a {@link Reconciler} is attached, and nothing is written or confirmed without.
  */
 public final class RuleTable {
+  private static final long NO_HOP = -1;
+
   /** What is valid from one listing until the next. */
   private record Attachment(
       Reconciler reconciler,
+      SwitchConnectionId connectionId,
       Pipeline pipeline,
       FlowCache cache,
       SentinelPool sentinels,
@@ -69,25 +74,46 @@ public final class RuleTable {
 
   void putHop(HopRule rule, EntryPriority priority) {
     checkGraphRevision();
-    HopEntry entry = getHopEntry(rule.getKey());
+    HopEntry entry = getHopEntry(createKey(rule.getId()));
     entry.setCommitted(rule, priority);
     enqueue(entry);
   }
 
-  /** The log has the confirmation of the path of that hop. */
-  void markHopConfirmed(long key) {
-    HopEntry entry = hops.get(key);
-    if (entry != null) { // Otherwise the scan of the records has not reached this rule.
-      entry.markConfirmed();
-    }
-  }
-
-  void removeHop(long key) {
-    HopEntry entry = hops.get(key);
-    if (entry != null) {
+  /** Does nothing if the match has a rule of another revision by now. */
+  void removeHop(RuleId id, long revision) {
+    HopEntry entry = hops.get(createKey(id));
+    HopRule committed = entry == null ? null : entry.getCommitted();
+    if (entry != null && committed != null && committed.rule().revision() == revision) {
       entry.setCommitted(null, EntryPriority.NEW);
       enqueueOrRemove(entry);
     }
+  }
+
+  /**
+   * The rule is unknown if it got no early entry, or the scan of the records has not reached it.
+   */
+  public void subscribe(RuleId id, Subscription subscription) {
+    HopEntry entry = hops.get(createKey(id));
+    if (entry != null) {
+      checkGraphRevision();
+      entry.raisePriority(subscription.priority());
+      if (subscription.priority() != EntryPriority.CONFIRMED
+          && !entry.wasConfirmed(subscription.controllerId(), subscription.decision())) {
+        entry.subscribe(subscription.controllerId());
+      }
+    }
+  }
+
+  public void answerQuery(RuleId id, int controllerId) {
+    HopEntry entry = hops.get(createKey(id));
+    if (entry != null) {
+      checkGraphRevision();
+      entry.subscribe(controllerId);
+    }
+  }
+
+  private long createKey(RuleId id) {
+    return HopRule.createKey(context.inventory().get(), id);
   }
 
   /**
@@ -95,7 +121,7 @@ public final class RuleTable {
    * not booked yet, so it must leave a quarter of the limit to the rules that are.
    */
   public void putEarlyRule(EarlyRule earlyRule) {
-    long key = earlyRule.rule().getKey();
+    long key = createKey(earlyRule.hop().getId());
     if (attachment != null
         && !hops.containsKey(key)
         && 4L * (hops.size() + ingresses.size() + fixedEntries.size() + 1)
@@ -109,7 +135,7 @@ public final class RuleTable {
 
   /** The log entry of {@code earlyRule} is decided, and its committed rules were put. */
   public void removeEarlyRule(EarlyRule earlyRule) {
-    HopEntry entry = hops.get(earlyRule.rule().getKey());
+    HopEntry entry = hops.get(createKey(earlyRule.hop().getId()));
     if (entry != null && earlyRule.equals(entry.getEarlyRule())) {
       entry.setEarlyRule(null);
       enqueueOrRemove(entry);
@@ -121,7 +147,7 @@ public final class RuleTable {
     for (HopEntry entry : previous.hops.values()) {
       EarlyRule earlyRule = entry.getEarlyRule();
       if (earlyRule != null) {
-        getHopEntry(earlyRule.rule().getKey()).setEarlyRule(earlyRule);
+        getHopEntry(createKey(earlyRule.hop().getId())).setEarlyRule(earlyRule);
       }
     }
   }
@@ -212,6 +238,7 @@ public final class RuleTable {
   /** Records {@code actual} as the state of the switch, and queues the difference. */
   public void attach(
       Reconciler reconciler,
+      SwitchConnectionId connectionId,
       TableContents actual,
       Pipeline pipeline,
       FlowCache cache,
@@ -219,6 +246,7 @@ public final class RuleTable {
     attachment =
         new Attachment(
             reconciler,
+            connectionId,
             pipeline,
             cache,
             sentinels,
@@ -295,23 +323,18 @@ public final class RuleTable {
     ingresses.values().removeIf(entry -> !entry.isClaimed());
   }
 
-  /** Returns whether the switch is fenced and reconciled, and holds the rule of {@code hop}. */
-  public boolean isInstalled(long key, HopId hop) {
-    HopEntry entry = hops.get(key);
-    return attachment != null && entry != null && entry.isInstalled(hop);
-  }
-
   /** Returns whether {@code rule} is a hop rule whose match this table does not know. */
-  public boolean isSurplusHop(FlowRule rule) {
-    return isHopKey(rule.getKey()) && !hops.containsKey(HopRule.createKey(rule.match()));
+  public boolean isSurplusHop(Pipeline pipeline, FlowRule rule) {
+    long hopKey = findHopKey(pipeline, rule.getKey());
+    return hopKey != NO_HOP && !hops.containsKey(hopKey);
   }
 
   /**
    * Returns whether the removed rule is not needed. A switch may report our own deletion long after
    * the barrier reply, when the match already has the rule of another reservation.
    */
-  public boolean isRemovalExpected(SwitchMessage.RuleRemoved removed) {
-    RuleEntry entry = findEntry(removed.key());
+  public boolean isRemovalExpected(Pipeline pipeline, SwitchMessage.RuleRemoved removed) {
+    RuleEntry entry = findEntry(pipeline, removed.key());
     if (entry == null || !entry.needsRule(removed.key(), removed.cookie())) {
       return true;
     }
@@ -320,7 +343,7 @@ public final class RuleTable {
 
   /** Returns whether the switch holds, or may just have added, a rule with {@code key}. */
   boolean isKnownRule(FlowKey key) {
-    RuleEntry entry = findEntry(key);
+    RuleEntry entry = findEntry(getPipeline(), key);
     return getAttachment().sentinels().isKnownRule(key)
         || (entry != null
             && (entry.stage == Stage.IN_FLIGHT
@@ -330,14 +353,14 @@ public final class RuleTable {
 
   /** Returns whether the switch is known to hold exactly {@code rule}. */
   boolean isInstalled(FlowRule rule) {
-    RuleEntry entry = findEntry(rule.getKey());
+    RuleEntry entry = findEntry(getPipeline(), rule.getKey());
     return getAttachment().sentinels().isInstalled(rule)
         || (entry != null && rule.equals(entry.getInstalledRule()));
   }
 
   /** Returns whether the switch holds {@code rule}, and no command in flight changes it. */
   boolean isInstalledAndIdle(FlowRule rule) {
-    RuleEntry entry = findEntry(rule.getKey());
+    RuleEntry entry = findEntry(getPipeline(), rule.getKey());
     return entry != null && entry.stage != Stage.IN_FLIGHT && rule.equals(entry.getInstalledRule());
   }
 
@@ -359,10 +382,16 @@ public final class RuleTable {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  /** Returns the matches of the reservations' rules, also of those that await their deletion. */
+  /**
+   * Returns the matches of the unshared rules in table 0, also of those that await their deletion.
+   */
   List<FlowMatch> listMatches() {
     return Stream.concat(
-            ingresses.keySet().stream(), hops.keySet().longStream().mapToObj(HopRule::createMatch))
+            ingresses.keySet().stream(),
+            hops.keySet()
+                .longStream()
+                .filter(key -> !HopRule.isSharedKey(key))
+                .mapToObj(HopRule::createMatch))
         .toList();
   }
 
@@ -403,6 +432,10 @@ public final class RuleTable {
     return Objects.requireNonNull(attachment, "the rule table has no reconciler");
   }
 
+  SwitchConnectionId getConnectionId() {
+    return getAttachment().connectionId();
+  }
+
   Pipeline getPipeline() {
     return getAttachment().pipeline();
   }
@@ -432,20 +465,29 @@ public final class RuleTable {
         .flatMap(entries -> entries.stream());
   }
 
-  private static boolean isHopKey(FlowKey key) {
-    return key.match().isMpls() && key.match().inPort() != 0 && Pipeline.isReservationKey(key);
+  private static long findHopKey(Pipeline pipeline, FlowKey key) {
+    int sharedLabel = TransitRules.findSharedLabel(pipeline, key);
+    if (sharedLabel >= 0) {
+      return HopRule.createKey(HopRule.ANY_PORT, sharedLabel);
+    }
+    FlowMatch match = key.match();
+    return match.isMpls() && match.inPort() != 0 && Pipeline.isReservationKey(key)
+        ? HopRule.createKey(match.inPort(), match.label())
+        : NO_HOP;
   }
 
-  private @Nullable RuleEntry findEntry(FlowKey key) {
-    if (isHopKey(key)) {
-      return hops.get(HopRule.createKey(key.match()));
+  private @Nullable RuleEntry findEntry(Pipeline pipeline, FlowKey key) {
+    long hopKey = findHopKey(pipeline, key);
+    if (hopKey != NO_HOP) {
+      return hops.get(hopKey);
     }
     return Pipeline.isReservationKey(key) ? ingresses.get(key.match()) : fixedEntries.get(key);
   }
 
   private RuleEntry getEntry(FlowKey key) {
-    if (isHopKey(key)) {
-      return getHopEntry(HopRule.createKey(key.match()));
+    long hopKey = findHopKey(getPipeline(), key);
+    if (hopKey != NO_HOP) {
+      return getHopEntry(hopKey);
     }
     return Pipeline.isReservationKey(key) ? getIngressEntry(key.match()) : getFixedEntry(key);
   }

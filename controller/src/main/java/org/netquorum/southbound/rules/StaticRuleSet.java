@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TransitRules;
 
 /** The desired {@link StaticRules} of one listed switch, and what waits for them. */
 final class StaticRuleSet {
@@ -15,6 +16,11 @@ final class StaticRuleSet {
   private final Set<FixedEntry> missingEntries = new HashSet<>(0);
   private final Set<Runnable> waitingTasks = new LinkedHashSet<>(0);
   private final Set<Runnable> dropRuleTasks = new LinkedHashSet<>(0);
+  private final Set<Runnable> segmentRuleTasks = new LinkedHashSet<>(0);
+
+  /** Those of {@code missingEntries} that lead packets to and through the shared rules. */
+  private final Set<FixedEntry> missingSegmentEntries = new HashSet<>(0);
+
   private List<FixedEntry> entries = List.of();
   private @Nullable FixedEntry dropEntry;
 
@@ -37,6 +43,9 @@ final class StaticRuleSet {
       obsolete.remove(entry);
       if (entry.setDesiredState(DesiredState.of(rules.get(index)))) {
         missingEntries.add(entry);
+        if (TransitRules.isStaticPathRule(table.getPipeline(), rules.get(index))) {
+          missingSegmentEntries.add(entry);
+        }
         changed.add(entry);
       }
     }
@@ -69,6 +78,7 @@ final class StaticRuleSet {
 
   void onEntryConverged(FixedEntry entry) {
     boolean wasMissing = missingEntries.remove(entry);
+    missingSegmentEntries.remove(entry);
     if (entry.equals(dropEntry)) {
       List<FixedEntry> released = List.copyOf(retainedEntries);
       retainedEntries.clear();
@@ -82,6 +92,9 @@ final class StaticRuleSet {
   private void runReadyTasks() {
     if (holdsDropRule()) {
       runTasks(dropRuleTasks);
+    }
+    if (holdsSegmentRules()) {
+      runTasks(segmentRuleTasks);
     }
     if (missingEntries.isEmpty()) {
       runTasks(waitingTasks);
@@ -100,8 +113,8 @@ final class StaticRuleSet {
   }
 
   /**
-   * Returns whether the switch drops unknown labels; if not, runs {@code task} when it does. A path
-   * depends on no other static rule.
+   * Returns whether the switch drops unknown labels; if not, runs {@code task} when it does. An
+   * IPv4 path with per-hop rules depends on no other static rule.
    */
   boolean awaitDropRule(Runnable task) {
     boolean holdsDropRule = holdsDropRule();
@@ -109,6 +122,20 @@ final class StaticRuleSet {
       dropRuleTasks.add(task);
     }
     return holdsDropRule;
+  }
+
+  private boolean holdsSegmentRules() {
+    return missingSegmentEntries.isEmpty() && holdsDropRule();
+  }
+
+  /**
+   * Like {@link #awaitDropRule}, and also for the static rules of segments and Ethernet services.
+   */
+  boolean awaitSegmentRules(Runnable task) {
+    if (!holdsSegmentRules()) {
+      segmentRuleTasks.add(task);
+    }
+    return holdsSegmentRules();
   }
 
   /** Returns whether the switch holds all rules; if not, runs {@code task} when it does. */
@@ -122,5 +149,6 @@ final class StaticRuleSet {
   void cancelWait(Runnable task) {
     waitingTasks.remove(task);
     dropRuleTasks.remove(task);
+    segmentRuleTasks.remove(task);
   }
 }

@@ -1,10 +1,10 @@
 package org.netquorum.southbound.rules;
 
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.RecordChange;
+import org.netquorum.model.PathVersion;
+import org.netquorum.southbound.confirmation.RuleId;
 
 /** A set of switches, and the directed links that end at them: a filter that fits the cache. */
 public final class SwitchSelection {
@@ -18,44 +18,12 @@ public final class SwitchSelection {
     }
   }
 
-  /**
-   * Returns whether {@code change} concerns a selected ingress, or adds, confirms, truncates or
-   * removes a path with a selected hop. Decodes nothing.
-   */
-  boolean hasChangedRule(RecordChange change) {
-    return hasChangedRule(change.getAfter(), change.getBefore())
-        || hasChangedRule(change.getBefore(), change.getAfter());
-  }
-
-  private static boolean isTruncation(EncodedRecord before, EncodedRecord after) {
-    return before.getPathCount() == after.getPathCount()
-        && before.getTotalHopCount() > after.getTotalHopCount();
-  }
-
-  private static boolean isConfirmation(
-      EncodedRecord before, EncodedRecord after, long pathRevision) {
-    return before.getConfirmedRevision() < pathRevision
-        && pathRevision <= after.getConfirmedRevision();
-  }
-
-  private boolean hasChangedRule(@Nullable EncodedRecord record, @Nullable EncodedRecord other) {
-    if (record == null) {
-      return false;
-    }
-    for (int path = record.getFirstPath();
-        path < record.getLength();
-        path = record.getNextPath(path)) {
-      if (other == null
-          || !other.hasPath(record.getPathRevision(path))
-          || isTruncation(record, other)
-          || isConfirmation(other, record, record.getPathRevision(path))) {
-        for (int hop = 0; hop < record.getHopCount(path); hop++) {
-          if (incomingLinks.get(record.getLink(path, hop))) {
-            return true;
-          }
-        }
+  /** Visits the transit and egress rules of {@code path} at the selected switches. */
+  void forEachRuleId(Inventory inventory, PathVersion path, Consumer<RuleId> action) {
+    for (int hop = 0; hop < path.links().length; hop++) {
+      if (incomingLinks.get(path.links()[hop])) {
+        RuleId.forEachAtHop(inventory, path, hop, action);
       }
     }
-    return switches.get(record.getSource());
   }
 }

@@ -14,6 +14,7 @@ import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.ObservedFlowCache;
 import org.netquorum.southbound.confirmation.SentinelPool;
+import org.netquorum.southbound.confirmation.SwitchConnectionId;
 import org.netquorum.southbound.confirmation.TimedFlowCache;
 import org.netquorum.southbound.foreign.RuleMove;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -88,6 +89,10 @@ final class MasterSession {
   private boolean barrierPassed;
 
   private TableContents contents = new TableContents();
+
+  /** Named by the confirmations since the last event that may have removed rules. */
+  private @Nullable SwitchConnectionId connectionId;
+
   private @Nullable CommandWriter writer;
   private @Nullable Reconciler reconciler;
   private @Nullable SentinelPool sentinels;
@@ -227,7 +232,10 @@ final class MasterSession {
           onDemoted();
       case SwitchMessage.Rules part when isTableReply(xid, rulesXid) -> {
         contents.add(
-            part, rule -> !owned.getRules().isSurplusHop(rule) || surplusRules.tryAddRule());
+            part,
+            rule ->
+                !owned.getRules().isSurplusHop(session.getPipeline(), rule)
+                    || surplusRules.tryAddRule());
         rulesXid = part.last() ? SwitchSession.NO_XID : rulesXid;
         owned.recordStep(Takeover.Step.TABLES_READ);
         reconcileIfReady();
@@ -356,6 +364,9 @@ final class MasterSession {
       }
       TableContents actual = contents;
       enterState(State.WRITING);
+      if (connectionId == null) {
+        connectionId = context.hopExchange().startConnection(owned.getIndex(), owned.getEpoch());
+      }
       hasDeletedSurplusRules = false;
       owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
@@ -371,7 +382,9 @@ final class MasterSession {
               context.scheduler(),
               sentinels,
               new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
-      owned.getRules().attach(reconciler, actual, session.getPipeline(), flowCache, sentinels);
+      owned
+          .getRules()
+          .attach(reconciler, connectionId, actual, session.getPipeline(), flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       prepareProbes();
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
@@ -415,7 +428,9 @@ final class MasterSession {
       return;
     }
     // Before the records are loaded, the rule may be expected although the table lacks its entry.
-    if (barrierPassed && owned.hasRecords() && owned.getRules().isRemovalExpected(removed)) {
+    if (barrierPassed
+        && owned.hasRecords()
+        && owned.getRules().isRemovalExpected(session.getPipeline(), removed)) {
       return;
     }
     if (state == State.WRITING) {
@@ -479,7 +494,12 @@ final class MasterSession {
 
   private void enterState(State next) {
     owned.cancelSkippedTicks();
+    boolean isRelisting = state == State.WRITING && next == State.READING_TABLES;
     state = next;
+    if (connectionId != null && (isRelisting || !isMaster())) {
+      context.hopExchange().endConnection(connectionId);
+      connectionId = null;
+    }
     transitionCount++;
     if (next != State.WRITING) {
       surplusRules.releaseRules();

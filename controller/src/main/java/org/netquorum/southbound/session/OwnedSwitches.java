@@ -1,6 +1,7 @@
 package org.netquorum.southbound.session;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -11,13 +12,16 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LabelRule;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.confirmation.DecisionPosition;
+import org.netquorum.southbound.confirmation.HopConfirmationTracker;
+import org.netquorum.southbound.confirmation.RuleId;
 import org.netquorum.southbound.rules.EarlyRule;
-import org.netquorum.southbound.rules.RuleLayout;
 import org.netquorum.southbound.rules.RuleTable;
-import org.netquorum.southbound.wire.HopQuery;
+import org.netquorum.southbound.rules.Subscription;
 import org.netquorum.southbound.wire.MoveRequest;
 
 /** The switches that this controller owns, and the session through which it programs each. */
@@ -43,7 +47,7 @@ public final class OwnedSwitches {
     context.hopConfirmations().start();
     context
         .hopExchange()
-        .start(this::isInstalled, context.hopConfirmations(), context.duplicates()::onMessage);
+        .start(this::answerQuery, context.hopConfirmations(), context.duplicates()::onMessage);
     context.scheduler().repeat(TICK_NANOS, this::tick);
   }
 
@@ -135,22 +139,22 @@ public final class OwnedSwitches {
     return Objects.requireNonNull(switches.get(switchIndex)).getRules();
   }
 
-  public void putEarlyRule(EarlyRule earlyRule) {
-    getRules(context.inventory().get().getTarget(earlyRule.link())).putEarlyRule(earlyRule);
-  }
-
   /** The switch may have been released since the rule was put. */
   public void removeEarlyRule(EarlyRule earlyRule) {
-    OwnedSwitch owned = switches.get(context.inventory().get().getTarget(earlyRule.link()));
+    OwnedSwitch owned = switches.get(earlyRule.hop().rule().switchIndex());
     if (owned != null) {
       owned.getRules().removeEarlyRule(earlyRule);
     }
   }
 
-  /** {@code appliedTerm} is the term at the log's applied index, which covers {@code record}. */
-  public void putIngress(ReservationRecord record, long appliedTerm) {
-    context.hopConfirmations().setAppliedTerm(appliedTerm);
-    getRules(record.demand().source()).putIngress(record);
+  public void subscribe(RuleId id, Subscription subscription) {
+    getRules(id.switchIndex()).subscribe(id, subscription);
+  }
+
+  /** See {@link HopConfirmationTracker#putPath}. */
+  public void putUnconfirmedPath(
+      ReservationRecord record, DecisionPosition decision, List<LabelRule> rules) {
+    context.hopConfirmations().putPath(record, decision, rules);
   }
 
   public void onRecordsLoaded(int switchIndex) {
@@ -199,14 +203,12 @@ public final class OwnedSwitches {
     return reconciledCount;
   }
 
-  private boolean isInstalled(HopQuery query) {
-    Inventory inventory = context.inventory().get();
-    if (query.getLink() < 0 || query.getLink() >= inventory.getDirectedLinkCount()) {
-      return false;
+  private void answerQuery(RuleId id, int senderId) {
+    OwnedSwitch owned = switches.get(id.switchIndex());
+    int linkCount = context.inventory().get().getDirectedLinkCount();
+    if (owned != null && (id.isShared() || (id.inLink() >= 0 && id.inLink() < linkCount))) {
+      owned.getRules().answerQuery(id, senderId);
     }
-    OwnedSwitch owned = switches.get(inventory.getTarget(query.getLink()));
-    long key = RuleLayout.getHopKey(inventory, query.getLink(), query.getLabel());
-    return owned != null && owned.getRules().isInstalled(key, query.getHop());
   }
 
   private void tick() {
