@@ -120,7 +120,7 @@ final class LocalCommand {
   @SuppressWarnings("NullAway.Init")
   static final class InjectFault extends Subcommand {
     private static final String FAULT_NAMES =
-        "kill, restart, reboot, pause, resume, wipe-disk, partition or heal";
+        "kill, restart, reboot, pause, resume, wipe-disk, partition, delay or heal";
 
     @Parameters(index = "0", paramLabel = "FAULT", description = FAULT_NAMES + ".")
     private String faultName;

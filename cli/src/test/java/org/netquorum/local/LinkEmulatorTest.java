@@ -36,7 +36,7 @@ class LinkEmulatorTest {
   }
 
   private EmbeddedChannel openChannel(long delayNanos) {
-    var channel = new EmbeddedChannel(new LinkEmulator(delayNanos, () -> partitioned));
+    var channel = new EmbeddedChannel(new LinkEmulator(() -> delayNanos, () -> partitioned));
     channel.freezeTime();
     return channel;
   }

@@ -53,6 +53,7 @@ final class CallMultiplexer {
   private final EventLoop eventLoop;
 
   private final LatestFence latestFence;
+  private final Runnable onUnready;
 
   private final Map<Long, PendingCall<?>> transmittedCalls = new HashMap<>();
   private final Set<PendingCall<?>> queuedCalls = new LinkedHashSet<>();
@@ -69,7 +70,9 @@ final class CallMultiplexer {
   private boolean flushScheduled;
   private boolean isRetired;
 
-  CallMultiplexer(Channel channel, EventLoop eventLoop, LatestFence latestFence) {
+  CallMultiplexer(
+      Channel channel, EventLoop eventLoop, LatestFence latestFence, Runnable onUnready) {
+    this.onUnready = onUnready;
     this.latestFence = latestFence;
     this.channel = channel;
     this.eventLoop = eventLoop;
@@ -236,6 +239,9 @@ final class CallMultiplexer {
 
     @Override
     public void onMessage(ResultBatch batch) {
+      if (batch.getUnready()) {
+        onUnready.run();
+      }
       issuesFences = !batch.getFence().isEmpty();
       if (issuesFences) {
         latestFence.recordFence(

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each method has a few slots whatever the others occupy, so any number of waiting calls delays
  * only calls of the same method, or those beyond their own method's slots.
  *
+ * <p>A burst ends, and may wait here for seconds. A queue that keeps growing although it moves is
+ * an overload: a new call is then refused at once, unless it would start soon.
+ *
  * <p>Invariant: refusals delay neither the replies nor the start of other calls by more than one
  * batch, however many there are.
  */
@@ -45,6 +48,14 @@ final class CallQueue {
 
   /** An overload has ended once nothing was shed for this long. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** 2 s, which exceeds an election and the takeover of switches. */
+  private static final int OVERLOAD_SAMPLE_COUNT = 8;
+
+  /** A queue of this delay suffices to keep the window full. */
+  private static final long OVERLOAD_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Gets one call of {@link #start} or {@link #shed}, without the lock, unless it is removed. */
   interface Entry {
@@ -80,6 +91,13 @@ final class CallQueue {
   private double recentAnswerCount;
   private long decayNanos;
   private long lastShedNanos;
+  private long overloadNanos;
+  private long sampleNanos;
+  private int sampledSize;
+  private boolean hasStartedSinceSample;
+
+  /** The consecutive samples, among those in which an entry started, that found a longer queue. */
+  private int growthSampleCount;
 
   /** A thread is in {@link #runEntries}, whose callbacks may end calls in turn. */
   private boolean isRunningEntries;
@@ -92,19 +110,54 @@ final class CallQueue {
     this.clock = clock;
     decayNanos = clock.getAsLong();
     lastShedNanos = decayNanos - RECOVERY_NANOS;
+    overloadNanos = lastShedNanos;
+    sampleNanos = decayNanos;
   }
 
-  /** Returns true if the caller may start {@code entry} itself, and otherwise queues it. */
-  synchronized boolean startOrEnqueue(Entry entry, boolean isUrgent) {
-    MethodCalls calls = getMethodCalls(entry);
-    if ((calls.entries.isEmpty() && calls.hasGuaranteedSlot())
-        || (urgentEntries.isEmpty() && otherEntries.isEmpty() && hasFreeSlot())) {
-      addInFlightCount(entry, 1);
-      return true;
+  /**
+   * Returns true if the caller may start {@code entry} itself, and otherwise queues or sheds it.
+   */
+  boolean startOrEnqueue(Entry entry, boolean isUrgent) {
+    synchronized (this) {
+      MethodCalls calls = getMethodCalls(entry);
+      if ((calls.entries.isEmpty() && calls.hasGuaranteedSlot())
+          || (urgentEntries.isEmpty() && otherEntries.isEmpty() && hasFreeSlot())) {
+        addInFlightCount(entry, 1);
+        return true;
+      }
+      if (isUrgent || !detectOverload(calls)) {
+        calls.entries.add(entry);
+        (isUrgent ? urgentEntries : otherEntries).add(entry);
+        return false;
+      }
+      expiredEntries.add(entry);
     }
-    calls.entries.add(entry);
-    (isUrgent ? urgentEntries : otherEntries).add(entry);
+    scheduleShedding();
     return false;
+  }
+
+  /** Returns whether a new call of that method must be refused. */
+  private boolean detectOverload(MethodCalls calls) {
+    long nowNanos = clock.getAsLong();
+    if (otherEntries.isEmpty()) {
+      growthSampleCount = 0;
+    }
+    if (nowNanos - sampleNanos >= SAMPLE_NANOS) {
+      if (otherEntries.size() <= sampledSize || nowNanos - sampleNanos >= RECOVERY_NANOS) {
+        growthSampleCount = 0;
+      } else if (hasStartedSinceSample) {
+        growthSampleCount++;
+      }
+      sampleNanos = nowNanos;
+      sampledSize = otherEntries.size();
+      hasStartedSinceSample = false;
+    }
+    boolean isOverloaded =
+        (growthSampleCount >= OVERLOAD_SAMPLE_COUNT || nowNanos - overloadNanos < RECOVERY_NANOS)
+            && !calls.entries.isEmpty()
+            && nowNanos - calls.entries.getFirst().getEnqueueNanos() > OVERLOAD_QUEUE_NANOS;
+    overloadNanos = isOverloaded ? nowNanos : overloadNanos;
+    return isOverloaded;
   }
 
   /** Returns false if {@code entry} is not waiting. */
@@ -167,6 +220,7 @@ final class CallQueue {
     } else {
       removeEntry(entry);
       addInFlightCount(entry, 1);
+      hasStartedSinceSample = true;
     }
     return entry;
   }

@@ -68,6 +68,7 @@ final class Endpoint {
   private volatile boolean isProbeRequested;
   private volatile boolean isUnresponsive;
   private volatile boolean suspended;
+  private volatile boolean isDegraded;
   private volatile boolean probing;
 
   Endpoint(
@@ -79,7 +80,8 @@ final class Endpoint {
       CallQueue callQueue,
       Runnable onUnresponsive) {
     this.callQueue = callQueue;
-    multiplexerFactory = () -> new CallMultiplexer(authenticatedChannel, eventLoop, latestFence);
+    multiplexerFactory =
+        () -> new CallMultiplexer(authenticatedChannel, eventLoop, latestFence, this::requestProbe);
     multiplexer = multiplexerFactory.get();
     this.onUnresponsive = onUnresponsive;
     this.url = url;
@@ -133,6 +135,11 @@ final class Endpoint {
     return suspended;
   }
 
+  /** Returns whether the controller is degraded, so that it answers more slowly than others. */
+  boolean isDegraded() {
+    return isDegraded;
+  }
+
   boolean isSilent() {
     long nowNanos = System.nanoTime();
     return !activeCalls.isEmpty()
@@ -170,7 +177,8 @@ final class Endpoint {
   void checkHealth() {
     callQueue.runEntries();
     long startNanos = System.nanoTime();
-    boolean isProbeDue = isProbeRequested && startNanos - lastProbeNanos > RESPONSE_TIMEOUT_NANOS;
+    boolean isProbeDue =
+        (isProbeRequested || isDegraded) && startNanos - lastProbeNanos > RESPONSE_TIMEOUT_NANOS;
     if (probing || !(suspended || isSilent() || isProbeDue)) {
       return;
     }
@@ -188,6 +196,11 @@ final class Endpoint {
         new StreamObserver<>() {
           @Override
           public void onNext(ClusterStatus status) {
+            isDegraded =
+                status.getControllersList().stream()
+                    .anyMatch(member ->
+                        member.getId().equals(status.getController())
+                            && !member.getDegradedReason().isEmpty());
             // Releases before 0.3.0 report only ready.
             handleProbeResponse(status.getReady() || status.getServing());
           }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints of one URL: one for each address of its host, or a single one through a proxy. */
@@ -75,12 +76,15 @@ final class EndpointGroup {
     return resolution;
   }
 
-  /** Returns the first endpoint from {@code offset} on that is not suspended or excluded. */
-  @Nullable Endpoint findHealthyEndpoint(long offset, @Nullable Endpoint excluded) {
+  /**
+   * Returns the first endpoint from {@code offset} on that is not suspended and passes {@code
+   * filter}.
+   */
+  @Nullable Endpoint findHealthyEndpoint(long offset, Predicate<Endpoint> filter) {
     List<Endpoint> candidates = endpoints;
     for (int index = 0; index < candidates.size(); index++) {
       Endpoint candidate = candidates.get(Math.floorMod(offset + index, candidates.size()));
-      if (!candidate.isSuspended() && !candidate.equals(excluded)) {
+      if (!candidate.isSuspended() && filter.test(candidate)) {
         return candidate;
       }
     }

@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 
-/** Selects controllers: healthy preferred ones, then healthy ones, then any. */
+/** Selects controllers: healthy preferred ones, then healthy ones, then degraded ones, then any. */
 final class EndpointSelector {
   private final List<EndpointGroup> preferred;
   private final List<EndpointGroup> all;
@@ -41,9 +42,11 @@ final class EndpointSelector {
    */
   Endpoint selectEndpoint(@Nullable Endpoint previous) {
     int offset = offsets.getAsInt();
-    Endpoint selected = findHealthyEndpoint(preferred, offset, previous);
+    Predicate<Endpoint> isOther = endpoint -> !endpoint.equals(previous);
+    Endpoint selected =
+        findNearestEndpoint(offset, isOther.and(endpoint -> !endpoint.isDegraded()));
     if (selected == null) {
-      selected = findHealthyEndpoint(all, offset, previous);
+      selected = findNearestEndpoint(offset, isOther);
     }
     if (selected != null) {
       return selected;
@@ -74,13 +77,18 @@ final class EndpointSelector {
     return all.stream().flatMap(group -> group.getEndpoints().stream());
   }
 
+  private @Nullable Endpoint findNearestEndpoint(int offset, Predicate<Endpoint> filter) {
+    Endpoint selected = findHealthyEndpoint(preferred, offset, filter);
+    return selected == null ? findHealthyEndpoint(all, offset, filter) : selected;
+  }
+
   private static @Nullable Endpoint findHealthyEndpoint(
-      List<EndpointGroup> groups, long offset, @Nullable Endpoint excluded) {
+      List<EndpointGroup> groups, long offset, Predicate<Endpoint> filter) {
     for (int index = 0; index < groups.size(); index++) {
       Endpoint candidate =
           groups
               .get(Math.floorMod(offset + index, groups.size()))
-              .findHealthyEndpoint(Math.floorDiv(offset, groups.size()), excluded);
+              .findHealthyEndpoint(Math.floorDiv(offset, groups.size()), filter);
       if (candidate != null) {
         return candidate;
       }

@@ -515,7 +515,10 @@ final class RetryingCall<Q, R> {
       }
       // A failed connection is not an attempt yet, since a host may listen on only one address.
       Endpoint sibling =
-          settings.pool().getGroup(endpoint.getUrl()).findHealthyEndpoint(0, endpoint);
+          settings
+              .pool()
+              .getGroup(endpoint.getUrl())
+              .findHealthyEndpoint(0, other -> !other.equals(endpoint));
       if (!transmitted && sibling != null && !isExpired) {
         sendAttempt(sibling);
         return;

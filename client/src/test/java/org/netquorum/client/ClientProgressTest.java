@@ -321,6 +321,27 @@ class ClientProgressTest {
   }
 
   @Test
+  void degradedControllerGetsNoCallsUntilItRecovers() throws Exception {
+    FakeController first = startController();
+    FakeController second = startController();
+    first.degradedReason = "slow";
+    first.setHandler(
+        ViewServiceGrpc.getGetLoadMethod(), (_, observer) -> sendError(observer, Reason.NO_QUORUM));
+    NetquorumClient client =
+        createClient(first.url, second.url).withPreferredControllers(List.of(first.url));
+    assertThrows(NetquorumException.class, () -> client.withSingleAttempt().getLoad(SCOPE));
+    first.probes.acquire(3);
+    assertEquals(second.url.toString(), client.listReservations(LISTING).getNextPageToken());
+
+    first.degradedReason = "";
+    first.probes.drainPermits();
+    while (!client.listReservations(LISTING).getNextPageToken().equals(first.url.toString())) {
+      assertTrue(first.probes.availablePermits() < 8, "the controller is still avoided");
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void partialWatchWithAnOldInventoryResumesIfItsUrlIsReady() throws Exception {
     FakeController controller = startController();
     Semaphore starts = new Semaphore(0);

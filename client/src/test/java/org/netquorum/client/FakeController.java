@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
@@ -36,6 +37,7 @@ final class FakeController implements AutoCloseable {
   final Semaphore probes = new Semaphore(0);
   volatile boolean ready = true;
   volatile boolean serving;
+  volatile String degradedReason = "";
   volatile boolean paused;
   volatile boolean issuesFences = true;
 
@@ -57,7 +59,13 @@ final class FakeController implements AutoCloseable {
             probes.release();
             if (!paused) {
               sendResponse(
-                  observer, ClusterStatus.newBuilder().setReady(ready).setServing(serving).build());
+                  observer,
+                  ClusterStatus.newBuilder()
+                      .setReady(ready)
+                      .setServing(serving)
+                      .addControllers(
+                          ControllerStatus.newBuilder().setDegradedReason(degradedReason))
+                      .build());
             }
           }
         });

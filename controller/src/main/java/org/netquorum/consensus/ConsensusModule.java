@@ -29,6 +29,7 @@ public final class ConsensusModule implements ReplicatedLog {
 
   private final ConsensusOptions options;
   private final LogStorage storage;
+  private final PeerHealth health;
   private final Mailbox consensusMailbox;
   private final Mailbox stateMailbox;
   private final LogApplier applier = new LogApplier();
@@ -57,6 +58,7 @@ public final class ConsensusModule implements ReplicatedLog {
       RandomGenerator random) {
     this.options = options;
     this.storage = storage;
+    this.health = health;
     consensusMailbox = new Mailbox(consensusThread);
     stateMailbox = new Mailbox(stateThread);
     var state = new StateChannel(consensusMailbox, stateMailbox, applier);
@@ -180,6 +182,12 @@ public final class ConsensusModule implements ReplicatedLog {
   @Override
   public boolean isReady() {
     return applier.getView().ready();
+  }
+
+  @Override
+  public boolean hearsMajority() {
+    List<Integer> voterIds = getVoterIds();
+    return voterIds.stream().filter(health::isAlive).count() > voterIds.size() / 2;
   }
 
   @Override

@@ -72,6 +72,7 @@ public final class LeaderRole implements Role {
   private List<Member> replicas = List.of();
   private int toleratedRollbacks;
   private boolean replicaChangePending;
+  private boolean hasResigned;
   private long round;
   private long lastBroadcastNanos;
 
@@ -200,7 +201,9 @@ public final class LeaderRole implements Role {
   @Override
   public void onTick(boolean timeoutsEnabled) {
     stalls.onTick();
-    if ((stalls.canCommitWithoutLocalDisk(this::isReady) || stalls.isLocalThreadStalled())
+    if ((stalls.canCommitWithoutLocalDisk(this::isReady)
+            || stalls.isLocalThreadStalled()
+            || replica.health().isDegraded(replica.getLocalId()))
         && !transfer.isActive()) {
       transfer.replaceStalledLeader(this::canLead);
     }
@@ -215,6 +218,8 @@ public final class LeaderRole implements Role {
         && !newest.voters().isQuorum(this::getRecentParticipation, toleratedRollbacks)) {
       LOGGER.warn(
           "Stepping down in term {}: no quorum has answered", replica.log().getCurrentTerm());
+      hasResigned = true;
+      sendBatch();
       transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
       return;
     }
@@ -335,6 +340,7 @@ public final class LeaderRole implements Role {
         Append.newBuilder()
             .setLeaderId(replica.getLocalId())
             .setRound(++round)
+            .setResigned(hasResigned)
             .setIndexes(replica.commitTracker().createNotice(replica.log().getLastIndex()))
             .setConfirmedIds(ByteString.copyFrom(getConfirmedIds().toByteArray()))
             .setStalledIds(ByteString.copyFrom(getStalledIds().toByteArray()));
@@ -407,7 +413,9 @@ public final class LeaderRole implements Role {
   }
 
   private boolean canLead(int controllerId) {
-    return isReady(controllerId) && !getStalledIds().get(controllerId);
+    return isReady(controllerId)
+        && !getStalledIds().get(controllerId)
+        && !replica.health().isDegraded(controllerId);
   }
 
   /** A confirmed log can be arbitrarily old, as after a restart or a removal. */

@@ -57,6 +57,11 @@ public interface ReplicatedLog {
    */
   boolean isReady();
 
+  /** Returns whether this controller hears a majority, without which it starts no election. */
+  default boolean hearsMajority() {
+    return true;
+  }
+
   long getAppliedIndex();
 
   /** Returns the term of the entry at the applied index. */

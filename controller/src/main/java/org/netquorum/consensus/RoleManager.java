@@ -136,6 +136,8 @@ public final class RoleManager implements Role.Transitions {
       expectSuccessor(append.getHandover().getSuccessorId());
       if (follower.canTakeOver(append.getHandover())) {
         becomeCandidate(CandidateRole.RETRY_NANOS).startElection();
+      } else if (append.getResigned()) {
+        becomeCandidate(0);
       }
     }
   }

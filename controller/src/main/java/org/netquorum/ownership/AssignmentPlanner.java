@@ -1,6 +1,7 @@
 package org.netquorum.ownership;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.OwnerTable;
@@ -35,6 +36,10 @@ final class AssignmentPlanner {
 
   private Int2LongOpenHashMap orphanedSinceNanos = new Int2LongOpenHashMap();
   private final OwnerBackoffs backoffs = new OwnerBackoffs();
+
+  /** The switches that no controller reached at some time since their owner last did. */
+  private final BitSet disconnectedSwitches = new BitSet();
+
   private long nextBackoffEndNanos = Long.MAX_VALUE;
   private long nextRebalanceNanos;
   private boolean rebalancing;
@@ -82,6 +87,9 @@ final class AssignmentPlanner {
       ControllerStatus owner = round.findRunningOwner(switchIndex);
       boolean retained = owner != null && owner.state() != State.DRAINING;
       boolean connected = owner != null && owner.connectedSwitches().get(switchIndex);
+      if (connected) {
+        disconnectedSwitches.clear(switchIndex);
+      }
       if (owner != null && retained && (owner.state() == State.SILENT || connected)) {
         bulkConnections.setAwaited(switchIndex, false);
         continue;
@@ -90,6 +98,9 @@ final class AssignmentPlanner {
           connected
               ? round.findBestController(switchIndex, true)
               : round.findAnyController(switchIndex, true);
+      if (successor == null && !connected) {
+        disconnectedSwitches.set(switchIndex);
+      }
       boolean unowned = owners.getOwner(switchIndex).epoch() == 0;
       if (successor == null || unowned) {
         bulkConnections.setAwaited(switchIndex, true);
@@ -107,7 +118,10 @@ final class AssignmentPlanner {
         // unreachable.
         long sinceNanos = orphanedSinceNanos.getOrDefault(switchIndex, nowNanos);
         orphaned.put(switchIndex, sinceNanos);
-        if (nowNanos - sinceNanos >= INTERIM_OWNER_GRACE_NANOS) {
+        // A failure closes no other connection, so unlike a start, it gives no reason to wait.
+        long graceNanos =
+            round.hasFailedOwner(switchIndex) ? SETTLE_NANOS : INTERIM_OWNER_GRACE_NANOS;
+        if (nowNanos - sinceNanos >= graceNanos) {
           successor =
               owner == null
                   ? round.findAnyController(switchIndex, false)
@@ -116,7 +130,8 @@ final class AssignmentPlanner {
       }
       if (successor != null && !round.isFull()) {
         round.assignSwitch(switchIndex, successor);
-        if (owner != null && retained) {
+        // A loss that all controllers shared says nothing about the owner's connection.
+        if (owner != null && retained && !disconnectedSwitches.get(switchIndex)) {
           backoffs.recordLoss(
               switchIndex, owner.member().id(), owners.getOwner(switchIndex).epoch(), nowNanos);
         }

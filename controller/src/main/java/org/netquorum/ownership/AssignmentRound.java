@@ -85,6 +85,11 @@ final class AssignmentRound {
         : null;
   }
 
+  boolean hasFailedOwner(int switchIndex) {
+    ControllerStatus status = statusById[owners.getOwner(switchIndex).controllerId()];
+    return status != null && status.state() == ControllerStatus.State.FAILED;
+  }
+
   boolean isInRegion(ControllerStatus controller, int switchIndex) {
     return controller.member().region().equals(inventory.getSwitch(switchIndex).region());
   }

@@ -17,7 +17,10 @@ record ControllerStatus(Member member, State state, long incarnation, BitSet con
     SILENT,
     /** Is not ready. Keeps the switches of its current incarnation and gets no others. */
     UNREADY,
-    /** Is ready, hands over its switches, and takes only those that no other member can serve. */
+    /**
+     * Is drained or degraded, hands over its switches, and takes only those that no other member
+     * can serve.
+     */
     DRAINING,
     /** Takes the switches that need an owner. */
     READY,

@@ -81,6 +81,9 @@ final class ReportTable {
     if (!health.isAlive(id)) {
       return isSuspectedByMajority(id, voters) ? State.FAILED : State.SILENT;
     }
+    if (health.isDegraded(id)) {
+      return entry == null ? State.FAILED : State.DRAINING;
+    }
     if (entry == null) {
       return State.SILENT;
     }

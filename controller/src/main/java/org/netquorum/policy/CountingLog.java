@@ -69,6 +69,11 @@ public final class CountingLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hearsMajority() {
+    return log.hearsMajority();
+  }
+
+  @Override
   public int getProposalTargetId() {
     return log.getProposalTargetId();
   }

@@ -309,6 +309,7 @@ public final class PolicyRunner {
   private Set<Integer> findWritableIds() {
     Set<Integer> ids = new HashSet<>(administration.getStatus().confirmedIds());
     administration.getStalledIds().forEach(ids::remove);
+    ids.removeIf(health::isDegraded);
     return ids;
   }
 

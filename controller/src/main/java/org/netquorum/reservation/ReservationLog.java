@@ -92,8 +92,9 @@ public final class ReservationLog {
   public boolean expectsLeader() {
     if (log.isReady()) {
       lastReadyNanos = scheduler.getNanos();
+      return true;
     }
-    return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS;
+    return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS && log.hearsMajority();
   }
 
   public List<String> getMemberRegions() {

@@ -5,6 +5,11 @@ public interface PeerHealth {
   /** Returns whether the controller answered recently; true for the local controller. */
   boolean isAlive(int controllerId);
 
+  /** Returns whether the controller is so much slower than the others that it should only vote. */
+  default boolean isDegraded(int controllerId) {
+    return false;
+  }
+
   /** Returns the smoothed round-trip time; 0 for the local controller. */
   long getRoundTripNanos(int controllerId);
 }

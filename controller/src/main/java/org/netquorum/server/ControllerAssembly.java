@@ -17,6 +17,7 @@ import org.netquorum.model.ReservationTable;
 import org.netquorum.ownership.OwnershipManager;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.policy.CountingLog;
+import org.netquorum.policy.HealthMonitor;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.GatedLinkStates;
 import org.netquorum.reservation.MemberHeaps;
@@ -29,7 +30,6 @@ import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.MemberTransport;
-import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkerPool;
@@ -80,6 +80,7 @@ public final class ControllerAssembly {
   public static final int TOKEN_TOPIC = 8;
   private static final int FENCE_TOPIC = 9;
   private static final int MEMBER_PROBE_TOPIC = 10;
+  private static final int HEALTH_TOPIC = 17;
   private static final int RULE_MOVE_TOPIC = 20;
   private static final int DISCOVERY_TOPIC = 21;
 
@@ -88,6 +89,7 @@ public final class ControllerAssembly {
   private final Scheduler stateThread;
   private final Executor backgroundPool;
   private final PeerTransport network;
+  private final HealthMonitor health;
   private final ConsensusModule log;
   private final CountingLog countingLog;
   private final ReservationStateMachine reservationState;
@@ -113,8 +115,8 @@ public final class ControllerAssembly {
     Scheduler switchThread = environment.getScheduler(ControllerThread.SWITCH);
     backgroundPool = environment.getPool(WorkerPool.BACKGROUND);
     PeerTransport transport = environment.getPeerTransport();
-    PeerHealth health = transport.getHealth();
     Scheduler consensusThread = environment.getScheduler(ControllerThread.CONSENSUS);
+    health = new HealthMonitor(config.id(), transport.getHealth(), consensusThread);
     log =
         new ConsensusModule(
             environment.getConsensusOptions(),
@@ -253,7 +255,7 @@ public final class ControllerAssembly {
             network.openChannel(stateThread, POLICY_TOPIC),
             health,
             view,
-            log::isDrained,
+            () -> log.isDrained() || health.isDegraded(config.id()),
             environment.getWallClock());
     tokens =
         TokenModule.start(
@@ -280,6 +282,7 @@ public final class ControllerAssembly {
             config,
             log,
             network,
+            health,
             reservationState,
             ownershipState,
             view,
@@ -317,10 +320,15 @@ public final class ControllerAssembly {
             config.id(),
             log::getVoterIds,
             network.getHealth(),
+            () -> readiness.hasCaughtUp() && log.getLeaderId() == 0,
             southbound::setIsolated,
             southbound::closeConnections)
         .start(stateThread);
     policy.start();
+    health.start(
+        network.openChannel(consensusThread, HEALTH_TOPIC),
+        log::getVoterIds,
+        readiness::hasCaughtUp);
     stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);
   }
 
@@ -411,7 +419,7 @@ public final class ControllerAssembly {
 
   /** Returns whether a load balancer should send requests here. Callable from any thread. */
   public boolean isReady() {
-    return readiness.isReady();
+    return readiness.isReady() && !health.isDegraded(log.getLocalId());
   }
 
   PrometheusMeterRegistry createMetricsRegistry() {

@@ -95,6 +95,10 @@ public final class Peers {
     return regions[controllerId] != null && health.isAlive(controllerId);
   }
 
+  public boolean isDegraded(int controllerId) {
+    return health.isDegraded(controllerId);
+  }
+
   public long getRoundTripTicks(int controllerId) {
     return Math.ceilDiv(health.getRoundTripNanos(controllerId), ViewClock.TICK_NANOS);
   }

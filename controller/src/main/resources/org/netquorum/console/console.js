@@ -83,9 +83,9 @@ function createTotal(label, value, detail) {
 function createControllerRow(controller, leader) {
   const detail = !controller.alive ? "down"
     : !controller.confirmed ? "unconfirmed"
-    : (controller.drained ? "drained, " : "") + formatNumber(controller.owned_switch_count);
+    : (controller.drained ? "drained, " : controller.degraded_reason ? "degraded, " : "") + formatNumber(controller.owned_switch_count);
   return createElement("div", {
-    class: `controller ${!controller.alive || !controller.confirmed ? "bad" : controller.drained ? "muted" : "good"}`,
+    class: `controller ${!controller.alive || !controller.confirmed || controller.degraded_reason ? "bad" : controller.drained ? "muted" : "good"}`,
     title: `${controller.api_url}, owns ${controller.owned_switch_count} switches, round trip ${controller.round_trip_ms.toFixed(1)} ms`,
   },
   createElement("span", {}, controller.id + (controller.id === leader ? " leader" : "")),

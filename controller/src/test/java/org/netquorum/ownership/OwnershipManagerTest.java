@@ -201,11 +201,45 @@ class OwnershipManagerTest {
     connectSwitch(switchIndex, List.of());
     advanceMillis(200);
     getOwner(switchIndex).killProcess();
-    advanceMillis(2_000);
+    advanceMillis(200);
     assertFalse(getOwner(switchIndex).getProcess().isAlive());
-    advanceMillis(2_000);
+    advanceMillis(400);
     assertTrue(getOwner(switchIndex).getProcess().isAlive());
     assertRemoteControllerTakesOver(switchIndex);
+  }
+
+  @Test
+  void switchOfARestartedOwnerHasThreeSecondsToReconnect() {
+    startCluster(SMALL_SWITCH_COUNT);
+    long epoch = newestOwners.getOwner(0).epoch();
+    deployment.getHosts().forEach(ControllerHost::killProcess);
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getHosts().forEach(this::observeOwners);
+    deployment.runUntil(
+        3_000,
+        "all are ready",
+        () -> deployment.getHosts().stream().allMatch(ControllerHost::isReady));
+    advanceMillis(2_000);
+    assertEquals(epoch, newestOwners.getOwner(0).epoch());
+    advanceMillis(2_000);
+    assertNotEquals(epoch, newestOwners.getOwner(0).epoch());
+  }
+
+  @Test
+  void switchesThatLoseAllConnectionsRepeatedlyReturnToTheirRegion() {
+    startCluster(SMALL_SWITCH_COUNT);
+    for (int round = 0; round < 4; round++) {
+      listSwitches().forEach(index -> connectSwitch(index, List.of()));
+      advanceMillis(300);
+      listSwitches()
+          .forEach(
+              index -> connectSwitch(index, List.of(controllerIdsBySwitch.get(index).getLast())));
+      advanceMillis(2_000);
+      connectSwitches();
+      advanceMillis(13_000);
+    }
+    advanceMillis(5_000);
+    assertBalancedRegionalAndStable();
   }
 
   @Test

@@ -26,6 +26,7 @@ public final class ControlNetwork {
   private final DeploymentSettings settings;
   private final BitSet[] blockedTargets;
   private final List<Runnable> changeListeners = new ArrayList<>();
+  private final long[] extraDelaysNanos;
   private double packetLossProbability;
 
   ControlNetwork(EventQueue events, RandomGenerator random, DeploymentSettings settings) {
@@ -33,6 +34,7 @@ public final class ControlNetwork {
     this.random = random;
     this.settings = settings;
     blockedTargets = new BitSet[getSwitchAddress(settings.topology().getNodesCount())];
+    extraDelaysNanos = new long[blockedTargets.length];
     Arrays.setAll(blockedTargets, _ -> new BitSet());
   }
 
@@ -89,10 +91,17 @@ public final class ControlNetwork {
     packetLossProbability = probability;
   }
 
+  /** Delays everything that {@code source} sends. */
+  void setExtraDelayMillis(int source, long delayMillis) {
+    extraDelaysNanos[source] = delayMillis * EventQueue.MILLISECOND;
+  }
+
   /** The regions lie on a line. */
   long getDelayNanos(int source, int target) {
     long distance = Math.abs(getRegion(source) - getRegion(target));
-    return LOCAL_DELAY_NANOS + distance * settings.regionSpacingMillis() * EventQueue.MILLISECOND;
+    return LOCAL_DELAY_NANOS
+        + extraDelaysNanos[source]
+        + distance * settings.regionSpacingMillis() * EventQueue.MILLISECOND;
   }
 
   private int getRegion(int address) {

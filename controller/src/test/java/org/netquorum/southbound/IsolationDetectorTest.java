@@ -31,7 +31,8 @@ class IsolationDetectorTest {
         };
     ManualScheduler scheduler = new ManualScheduler();
     List<Boolean> reports = new ArrayList<>();
-    new IsolationDetector(1, () -> voterIds, allAlive, reports::add, () -> isDisconnected = true)
+    new IsolationDetector(
+            1, () -> voterIds, allAlive, () -> false, reports::add, () -> isDisconnected = true)
         .start(scheduler);
     scheduler.advanceMillis(4000);
     assertEquals(List.of(), reports);

@@ -7,7 +7,8 @@ import org.netquorum.switchmodel.OpenFlow;
 /**
  * Keeps one switch connected to its regular controllers. While none of them responds, or only one
  * accepts its connection (which may be an owner without a majority), one more connection tries the
- * other controllers in turn.
+ * other controllers in turn. That one stands for the shared address of docs/deployment.md, which a
+ * switch dials again after its backoff.
  */
 final class SwitchConnector {
   /** As in Open vSwitch: an idle connection is probed after 5 s, and closed after 10 s. */
@@ -15,9 +16,6 @@ final class SwitchConnector {
 
   /** A switch that hears from no controller probes after 1 s, and dials a fallback after 2 s. */
   private static final long SILENCE_PROBE_NANOS = 1_000_000_000L;
-
-  /** A switch that has had only one regular connection for this long dials a fallback. */
-  private static final long SOLE_CONNECTION_NANOS = 2_000_000_000L;
 
   /** Open vSwitch's shortest backoff, to which docs/deployment.md sets {@code max_backoff}. */
   private static final long BACKOFF_NANOS = 1_000_000_000L;
@@ -62,7 +60,7 @@ final class SwitchConnector {
                 && dialer.isReachable(controllerOrder[index]);
       }
       silenceNanos = Math.min(silenceNanos, target.getSilenceNanos(nowNanos));
-      connectionCount += target.getSilenceNanos(nowNanos) == Long.MAX_VALUE ? 0 : 1;
+      connectionCount += target.isExpectedToWork(nowNanos) ? 1 : 0;
     }
     if (connectionCount > 1 || awaitsDial) {
       redundantNanos = nowNanos;
@@ -74,7 +72,7 @@ final class SwitchConnector {
     }
     fallback.probeConnection(nowNanos, silent);
     boolean unanswered = silenceNanos > 2 * SILENCE_PROBE_NANOS && !awaitsDial;
-    if (unanswered || nowNanos - redundantNanos > SOLE_CONNECTION_NANOS) {
+    if (unanswered || nowNanos - redundantNanos > BACKOFF_NANOS) {
       fallbackNeededNanos = nowNanos;
       // Beside a responsive master, an established fallback is an idle standby.
       if (unanswered || !fallback.isEstablished()) {
@@ -103,6 +101,11 @@ final class SwitchConnector {
   private final class Target {
     private @Nullable ControllerConnection connection;
     private long probeNanos;
+    private boolean isRedial;
+
+    boolean isExpectedToWork(long nowNanos) {
+      return getSilenceNanos(nowNanos) != Long.MAX_VALUE && (!isRedial || isEstablished());
+    }
 
     boolean isEstablished() {
       return connection != null && connection.isEstablished();
@@ -118,6 +121,7 @@ final class SwitchConnector {
       if (newConnection == null) {
         return false;
       }
+      isRedial = connection != null;
       connection = newConnection;
       probeNanos = nowNanos;
       return true;

@@ -29,6 +29,9 @@ public final class FaultInjector {
     WIPE_DISK,
     /** Cuts the controllers from all others; their clients and switches still reach them. */
     PARTITION,
+    /** Delays what the controllers send to the others by 150 ms. */
+    DELAY,
+    /** Ends PARTITION and DELAY. */
     HEAL
   }
 
@@ -71,6 +74,7 @@ public final class FaultInjector {
         }
       }
       case PARTITION -> new PartitionFile(directory).isolateControllers(ids);
+      case DELAY -> new PartitionFile(directory).delayControllers(ids);
       case HEAL -> new PartitionFile(directory).rejoinControllers(ids);
     }
   }

@@ -4,18 +4,21 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Delays what one end of a peer connection sends, or silently discards it during a partition. The
  * other end has an instance too. A connection that opens during a partition is closed.
  */
 final class LinkEmulator extends ChannelOutboundHandlerAdapter {
-  private final long delayNanos;
+  private final LongSupplier delayNanos;
   private final BooleanSupplier partitioned;
+  private final ArrayDeque<Runnable> delayedActions = new ArrayDeque<>();
 
-  LinkEmulator(long delayNanos, BooleanSupplier partitioned) {
+  LinkEmulator(LongSupplier delayNanos, BooleanSupplier partitioned) {
     this.delayNanos = delayNanos;
     this.partitioned = partitioned;
   }
@@ -43,12 +46,16 @@ final class LinkEmulator extends ChannelOutboundHandlerAdapter {
     runAfterDelay(context, () -> context.close(promise));
   }
 
-  /** An event loop runs tasks of equal delay in the order in which they were scheduled. */
+  /** Each timer runs the oldest action, so a change of the delay keeps their order. */
   private void runAfterDelay(ChannelHandlerContext context, Runnable action) {
-    if (delayNanos == 0) {
+    long currentNanos = delayNanos.getAsLong();
+    if (currentNanos == 0 && delayedActions.isEmpty()) {
       action.run();
     } else {
-      context.executor().schedule(action, delayNanos, TimeUnit.NANOSECONDS);
+      delayedActions.add(action);
+      context
+          .executor()
+          .schedule(() -> delayedActions.remove().run(), currentNanos, TimeUnit.NANOSECONDS);
     }
   }
 }

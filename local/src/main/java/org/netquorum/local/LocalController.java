@@ -49,6 +49,7 @@ public final class LocalController {
             .pipeline()
             .addLast(
                 new LinkEmulator(
-                    delaysNanos[peerId], () -> partition.areSeparated(config.id(), peerId)));
+                    () -> delaysNanos[peerId] + partition.getExtraDelayNanos(config.id()),
+                    () -> partition.areSeparated(config.id(), peerId)));
   }
 }

@@ -11,10 +11,14 @@ import java.util.stream.IntStream;
 import org.netquorum.model.Member;
 
 /**
- * The partition side of each controller id, one byte each, in a file that all controllers map into
- * memory. A change takes effect at once, and costs the controllers no polling.
+ * The partition side of each controller id, and then its extra delay, one byte each, in a file that
+ * all controllers map into memory. A change takes effect at once, and costs the controllers no
+ * polling.
  */
 final class PartitionFile {
+  private static final int DELAYS_OFFSET = Member.MAX_ID + 1;
+  private static final long EXTRA_DELAY_NANOS = 150_000_000;
+
   private final MappedByteBuffer sides;
 
   PartitionFile(Path directory) throws IOException {
@@ -24,12 +28,20 @@ final class PartitionFile {
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE)) {
-      sides = channel.map(FileChannel.MapMode.READ_WRITE, 0, Member.MAX_ID + 1);
+      sides = channel.map(FileChannel.MapMode.READ_WRITE, 0, 2L * DELAYS_OFFSET);
     }
   }
 
   boolean areSeparated(int firstId, int secondId) {
     return sides.get(firstId) != sides.get(secondId);
+  }
+
+  long getExtraDelayNanos(int senderId) {
+    return sides.get(DELAYS_OFFSET + senderId) * EXTRA_DELAY_NANOS;
+  }
+
+  void delayControllers(List<String> ids) {
+    ids.forEach(id -> sides.put(DELAYS_OFFSET + Member.parseId(id), (byte) 1));
   }
 
   /** Moves the controllers to a new side; earlier partitions remain. */
@@ -42,8 +54,9 @@ final class PartitionFile {
     numbers.forEach(id -> sides.put(id, (byte) usedSides.nextClearBit(1)));
   }
 
-  /** Returns the controllers to the side of those that were never isolated. */
+  /** Returns the controllers to the side of those that were never isolated, without a delay. */
   void rejoinControllers(List<String> ids) {
-    ids.forEach(id -> sides.put(Member.parseId(id), (byte) 0));
+    ids.forEach(id ->
+        sides.put(Member.parseId(id), (byte) 0).put(DELAYS_OFFSET + Member.parseId(id), (byte) 0));
   }
 }

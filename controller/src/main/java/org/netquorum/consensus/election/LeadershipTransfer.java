@@ -66,7 +66,7 @@ public final class LeadershipTransfer {
     } else if (!readyReplica.test(targetId)) {
       newCall.fail(
           Reason.INVALID_ARGUMENT,
-          Member.formatId(targetId) + " is stalled, unreachable or unconfirmed");
+          Member.formatId(targetId) + " is degraded, stalled, unreachable or unconfirmed");
     } else if (isActive()) {
       newCall.fail(Reason.OVERLOADED, "another leadership transfer is in progress");
     } else {
@@ -81,7 +81,7 @@ public final class LeadershipTransfer {
     findSuccessor(readyReplica)
         .ifPresent(targetId -> {
           LOGGER.warn(
-              "Transferring leadership to {}: the local disk or a thread is stalled; the log is durable through index {} and applied through {}",
+              "Transferring leadership to {}: this controller is degraded, or its disk or a thread is stalled; the log is durable through index {} and applied through {}",
               Member.formatId(targetId),
               replica.log().getDurableIndex(),
               replica.commitTracker().getAppliedIndex());

@@ -1,6 +1,7 @@
 package org.netquorum.consensus.replication;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ public final class RelayPlanner {
             .setForwardEntries(!options.directFanOut())
             .setShareAcks(!options.commitNoticesOnly());
     for (List<Integer> ids : idsByRegion.values()) {
+      ids.sort(Comparator.comparing(replica.health()::isDegraded));
       builder.addGroups(
           RelayGroup.newBuilder()
               .setRelayId(ids.getFirst())

@@ -233,10 +233,13 @@ final class RequestRules {
     if (demand.options().allowOverlap()
         && !supportsNestedPrefixes(demand.source())
         && state.findIdWithNestedPrefix(demand) != null) {
-      // The origin's view is fresh, so the leader's soon will be.
-      return switchStates.getSwitchState(demand.source()) == SwitchState.STALE
-          ? Outcome.CONFLICT
-          : Outcome.NESTED_PREFIXES;
+      if (switchStates.getSwitchState(demand.source()) == SwitchState.REACHABLE) {
+        return Outcome.NESTED_PREFIXES;
+      }
+      // No owner has read the switch's version. If the origin has found a path, one soon will.
+      if (!request.hasRefusal()) {
+        return Outcome.CONFLICT;
+      }
     }
     if (!isSearchUsable(request) || hasEgressOnLink(demand)) {
       return Outcome.CONFLICT;

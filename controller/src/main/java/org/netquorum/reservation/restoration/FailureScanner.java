@@ -282,7 +282,9 @@ public final class FailureScanner implements ReservationTable.Listener {
     int rank = 0;
     int count = 1;
     for (Member member : log.getMembers()) {
-      if (member.id() != log.getLocalId() && health.isAlive(member.id())) {
+      if (member.id() != log.getLocalId()
+          && health.isAlive(member.id())
+          && !health.isDegraded(member.id())) {
         rank += member.id() < log.getLocalId() ? 1 : 0;
         count++;
       }

@@ -152,7 +152,7 @@ public final class ApiServer implements AutoCloseable {
           limits);
     }
     addGrpcMethod(
-        builder, CallStream.createMethod(methods, authorizer, fences), authorizer, limits);
+        builder, CallStream.createMethod(methods, authorizer, fences, ready), authorizer, limits);
     builder.route().post("regex:^/netquorum\\.v1\\..*$").build(ApiServer::refuseUnknownMethod);
     HttpGateway gateway = new HttpGateway(methods, authorizer, inventories);
     builder

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
@@ -50,6 +51,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
   private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
   private final Authorizer.Caller caller;
   private final CallFences fences;
+  private final BooleanSupplier isReady;
   private final Executor eventLoop;
   private final ApiCall apiCall = ApiCall.getCurrent();
   private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
@@ -75,7 +77,9 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
       Map<String, ServerMethodDefinition<?, ?>> methodsByName,
       Authorizer.Caller caller,
       CallFences fences,
+      BooleanSupplier isReady,
       Executor eventLoop) {
+    this.isReady = isReady;
     this.fences = fences;
     this.stream = stream;
     this.methodsByName = methodsByName;
@@ -87,7 +91,8 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
   static ServerMethodDefinition<CallBatchReader, ResultBatch> createMethod(
       Map<String, ServerMethodDefinition<?, ?>> methodsByName,
       Authorizer authorizer,
-      CallFences fences) {
+      CallFences fences,
+      BooleanSupplier isReady) {
     return ServerMethodDefinition.create(
         CallServiceGrpc.getMultiplexCallsMethod().toBuilder(
                 CallBatchReader.MARSHALLER,
@@ -111,6 +116,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
               methodsByName,
               authorizer.getCaller(headers),
               fences,
+              isReady,
               ServiceRequestContext.current().eventLoop().withoutContext());
         });
   }
@@ -304,7 +310,8 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
     results = ResultBatch.newBuilder();
     resultBytes = 0;
     if (batch.getResultsCount() > 0 && !closed) {
-      stream.sendMessage(batch.setFence(fences.issueFence()).build());
+      stream.sendMessage(
+          batch.setFence(fences.issueFence()).setUnready(!isReady.getAsBoolean()).build());
       if (!stream.isReady()) {
         backlogBytes += batchBytes;
         apiCall.addBytes(batchBytes);

@@ -9,10 +9,10 @@ import org.netquorum.consensus.LogAdministration;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.policy.HealthMonitor;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.Southbound;
@@ -26,7 +26,7 @@ public final class StatusReporter {
   private final ControllerConfig config;
   private final ConsensusModule log;
   private final PeerTransport peers;
-  private final PeerHealth health;
+  private final HealthMonitor health;
   private final ReservationStateMachine reservations;
   private final OwnerTable owners;
   private final NetworkView view;
@@ -44,6 +44,7 @@ public final class StatusReporter {
       ControllerConfig config,
       ConsensusModule log,
       PeerTransport peers,
+      HealthMonitor health,
       ReservationStateMachine reservations,
       OwnerTable owners,
       NetworkView view,
@@ -56,7 +57,7 @@ public final class StatusReporter {
     this.config = config;
     this.log = log;
     this.peers = peers;
-    health = peers.getHealth();
+    this.health = health;
     this.reservations = reservations;
     this.owners = owners;
     this.view = view;
@@ -91,7 +92,7 @@ public final class StatusReporter {
             .setClusterId(config.clusterId())
             .setController(Member.formatId(config.id()))
             .setServing(isServing)
-            .setReady(isServing && descriptorProblem.isEmpty())
+            .setReady(isServing && descriptorProblem.isEmpty() && !health.isDegraded(config.id()))
             .setCaughtUp(hasCaughtUp())
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
@@ -117,9 +118,15 @@ public final class StatusReporter {
               .setAlive(health.isAlive(member.id()))
               .setConfirmed(logStatus.confirmedIds().contains(member.id()))
               .setDrained(log.getDrainedIds().contains(member.id()))
+              .setDegradedReason(health.describeDegradation(member.id()))
               .setOwnedSwitchCount(ownedCounts[member.id()])
               .setRoundTripMs(health.getRoundTripNanos(member.id()) / 1e6));
       addConfigurationProblem(status, member);
+      if (health.isDegraded(member.id())) {
+        status.addProblems(
+            "%s is degraded and only votes: %s; check its CPU and network"
+                .formatted(Member.formatId(member.id()), health.describeDegradation(member.id())));
+      }
     }
     descriptorProblem.ifPresent(status::addProblems);
     status.addAllProblems(quorum.describeProblems()).addAllProblems(peers.getProblems());

@@ -1,6 +1,8 @@
 package org.netquorum.view.feed;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +11,9 @@ import org.netquorum.view.ViewClock;
 import org.netquorum.view.wire.ViewMessage;
 
 /**
- * Chooses the relay of each region: its controller with the highest id that is not suspected.
- * Controllers need not agree, since each one serves whoever subscribes to it.
+ * Chooses the relay of each region: its controller with the highest id that is not suspected, and
+ * if possible not degraded. Controllers need not agree, since each one serves whoever subscribes to
+ * it.
  *
  * <p>The cluster's failure detector is too slow for the age bound, so a relay is suspected after a
  * few missing heartbeats. Timeouts are in ticks, so that a local pause suspects nobody.
@@ -46,7 +49,9 @@ final class RelaySelector {
     if (previous != null && hasTimedOut(previous)) {
       suspectedIds.set(previous.controllerId());
     }
-    for (int id : peers.getIdsByRegion().getOrDefault(region, List.of())) {
+    List<Integer> ids = new ArrayList<>(peers.getIdsByRegion().getOrDefault(region, List.of()));
+    ids.sort(Comparator.comparing(peers::isDegraded));
+    for (int id : ids) {
       if (id == peers.getLocalId()) {
         return id;
       }

@@ -1,0 +1,122 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ControllerStatus;
+import org.netquorum.model.EventQueue;
+
+/** Nine controllers in three regions, of which some become slow. */
+@Tag("simulation")
+class SlowHostTest {
+  private static final int MEMBER_COUNT = 9;
+  private static final int RATE_PER_SECOND = 100;
+  private static final List<Integer> ALL_IDS =
+      IntStream.rangeClosed(1, MEMBER_COUNT).boxed().toList();
+
+  private final SimulatedDeployment deployment = OpenLoopLoad.createDeployment(MEMBER_COUNT, 3, 18);
+  private final OpenLoopLoad load = new OpenLoopLoad(deployment);
+
+  @BeforeEach
+  void connectSwitches() {
+    load.connectSwitches(_ -> ALL_IDS);
+  }
+
+  /** The lowest id of a region relays the log, and the highest one the view. */
+  @ParameterizedTest
+  @CsvSource({"delay, 0", "delay, 9", "throttle, 0", "throttle, 1"})
+  void slowControllerLosesItsRolesAndDelaysNoOther(String fault, int idOrZeroForLeader) {
+    load.runLoad(3_000, RATE_PER_SECOND);
+    long calmMillis = OpenLoopLoad.computeP99Millis(load.awaitResults(_ -> true));
+    int slowId = idOrZeroForLeader == 0 ? getLeaderId() : idOrZeroForLeader;
+    if (fault.equals("delay")) {
+      deployment.getNetwork().setExtraDelayMillis(slowId, 150);
+    } else {
+      throttleProcess(deployment.getHost(slowId).getProcess());
+    }
+    load.runLoad(3_000, RATE_PER_SECOND);
+    long startNanos = deployment.getNanos();
+    load.runLoad(3_000, RATE_PER_SECOND);
+
+    long slowMillis =
+        OpenLoopLoad.computeP99Millis(
+            load.awaitResults(result -> result.startNanos() >= startNanos));
+    assertTrue(slowMillis <= 1.5 * calmMillis, slowMillis + " ms after " + calmMillis + " ms");
+    assertEquals(List.of(), OpenLoopLoad.selectFailures(load.awaitResults(_ -> true)));
+    assertEquals(List.of(slowId), listDegradedIds());
+    assertTrue(slowId != getLeaderId());
+    ClusterStatus status = deployment.readStatus(slowId);
+    assertFalse(status.getReady());
+    assertTrue(status.getServing());
+    ControllerStatus degraded = status.getControllers(slowId - 1);
+    assertEquals(0, degraded.getOwnedSwitchCount());
+    assertTrue(degraded.getDegradedReason().contains("extra delay"), degraded.toString());
+  }
+
+  @Test
+  void degradedControllerVotesAndRegainsItsRolesWhenAMajorityNeedsIt() {
+    deployment.getNetwork().setExtraDelayMillis(9, 150);
+    deployment.runUntil(3_000, "c9 is degraded", () -> !deployment.getHost(9).isReady());
+    IntStream.rangeClosed(1, 4).forEach(id -> deployment.getHost(id).killProcess());
+    load.runLoad(3_000, 10);
+    assertEquals(List.of(), OpenLoopLoad.selectFailures(load.awaitResults(_ -> true)));
+    assertEquals(List.of(), listDegradedIds());
+  }
+
+  @Test
+  void sharedSlownessDegradesNobody() {
+    IntStream.rangeClosed(1, 6).forEach(id -> deployment.getNetwork().setExtraDelayMillis(id, 60));
+    for (int second = 0; second < 6; second++) {
+      deployment.getEvents().runFor(1_000);
+      assertEquals(List.of(), listDegradedIds());
+    }
+  }
+
+  @Test
+  void pauseDegradesNobody() {
+    deployment.getHost(9).getProcess().pause();
+    deployment.getEvents().runFor(600);
+    deployment.getHost(9).getProcess().resume();
+    assertFalse(deployment.getEvents().runUntil(3_000, () -> !deployment.getHost(9).isReady()));
+  }
+
+  @Test
+  void eachRelapseDoublesTheTimeWithoutRoles() {
+    for (long holdMillis : List.of(10_000L, 20_000L)) {
+      deployment.getNetwork().setExtraDelayMillis(9, 150);
+      deployment.runUntil(3_000, "c9 is degraded", () -> !deployment.getHost(9).isReady());
+      deployment.getNetwork().setExtraDelayMillis(9, 0);
+      assertFalse(deployment.getEvents().runUntil(holdMillis, deployment.getHost(9)::isReady));
+      deployment.runUntil(2_000, "c9 is ready", deployment.getHost(9)::isReady);
+    }
+    deployment.getEvents().runFor(6_000);
+    assertTrue(deployment.readStatus(9).getControllers(8).getOwnedSwitchCount() > 0);
+  }
+
+  /** Lets the process run for 10 of every 100 ms, as a CPU quota does. */
+  private void throttleProcess(SimulatedProcess process) {
+    process.pause();
+    deployment.getEvents().schedule(90 * EventQueue.MILLISECOND, process::resume);
+    deployment.getEvents().schedule(100 * EventQueue.MILLISECOND, () -> throttleProcess(process));
+  }
+
+  private int getLeaderId() {
+    return deployment.findLeader().orElseThrow().getId();
+  }
+
+  private List<Integer> listDegradedIds() {
+    ClusterStatus status = deployment.readStatus(getLeaderId());
+    return ALL_IDS.stream()
+        .filter(id -> !status.getControllers(id - 1).getDegradedReason().isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,47 @@
+# Requests during a partition
+
+**Problem.** With 6 of 16 controllers cut off, the leader among them, 18% of the requests failed, mostly with `STALE_VIEW`, and the p99 was 8.1 s. A new leader existed after 0.7 s.
+
+## Cause
+
+That run cut off consecutive ids, so whole regions. A switch dials two controllers of its region and one of the nearest other, and many switches then reached only the minority.
+On 8 local controllers with 3 cut off, the logs gave this sequence:
+
+| Seconds | Event |
+|---|---|
+| 0.7 | A new leader |
+| 1.4 | The switches with a standby in the majority are reconciled |
+| 3.5 | The minority closes its standby connections |
+| 3.8 | The other switches get an interim owner |
+| 6.8 to 7.7 | They have dialed the majority, and are taken over |
+
+A write waits 1.5 s for a fresh view in each attempt, and the Java client starts no attempt that its 10 s might cut off, so it gave up after about 6.3 s, just too early.
+
+Two more delays hit requests that needed none of those switches. A path that was admitted across one, in the half second before it was stale, waited for the interim owner, since only an unreachable
+switch moves a path. And the minority held writes: its followers noticed only 0.5 s after their leader had stepped down, and then waited 1.5 s for an election that could not start.
+
+## Changes
+
+`PartitionAvailabilityTest` has 12 controllers in simulated time. No reserve failed in any of its runs.
+
+| Change | Measured on | p99 before | After |
+|---|---|---|---|
+| A leader tells its followers that it steps down, and a controller that hears no majority refuses writes at once | The simulator; all switches reach the majority, 300 reserves/s | 1,631 ms | 1,133 ms |
+| The interim owner of a failed owner's switch comes after 0.2 s, not 3 s | The simulator; a third of the switches reach only the minority, 2,500 reserves/s; those between other switches | 3,720 ms | 1,124 ms |
+| The minority closes its standbys 0.3 s after it has lost majority and leader, not after 3 s; with the first change | 8 local controllers on 4 cores, 100 requests/s, two partitions; all requests | 6,017 and 6,382 ms; 4 failed | 4,309 and 4,768 ms; none failed |
+
+The emulator took 3.3 s from the close to another controller: it counted its doomed redial as a connection, and then waited 2 s. A real switch dials the shared address after its backoff of 1 s, and the emulator now does so too.
+That is a change of the test bed, not a gain of the controller, and it is not in the table.
+
+**Wrong guess.** I expected the writes that wait for stale switches to fill the flow-control window, and planned to release their slots. The early interim owner already does that,
+since a write with an unreachable endpoint leaves the window at once.
+
+**A bug that this exposed.** An interim owner has never read its switch's version, so a request with nested prefixes got `MATCH_CONFLICT` at a dead switch that supports them. The random simulation
+found it at once. Only a reachable switch now causes that refusal.
+
+**Cost.** A partition of 1.2 to 3.7 s now makes the minority's standbys reconnect. A switch that finds the majority later changes its owner twice.
+
+## Uneven ownership after faults
+
+Ownership was once still uneven 30 minutes after the last fault. That run is not available, but one mechanism does it: each time a switch lost all its connections, and another controller's returned first,
+the owner was blamed for a loss, and its backoff for that switch doubled, up to a day. An interim owner was blamed too. A loss now counts only if another controller kept its connection.
