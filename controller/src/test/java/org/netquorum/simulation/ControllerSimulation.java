@@ -19,6 +19,7 @@ import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.simulation.checker.BookedForwarding;
 import org.netquorum.simulation.checker.BoundedViews;
 import org.netquorum.simulation.checker.CatchUpFirst;
 import org.netquorum.simulation.checker.Convergence;
@@ -58,6 +59,7 @@ public final class ControllerSimulation {
   private final RandomGenerator random;
   private final SimulatedOperator operator;
   private final CallCounter callCounter = new CallCounter();
+  private final BookedForwarding bookedForwarding;
   private final Consumer<String> trace;
   private boolean faultPhase = true;
 
@@ -84,6 +86,7 @@ public final class ControllerSimulation {
             random);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
+    bookedForwarding = new BookedForwarding(deployment);
     if (traceOutput == null) {
       trace = _ -> {};
     } else {
@@ -131,6 +134,15 @@ public final class ControllerSimulation {
             seed, null, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false, linkLabelCount);
     simulation.deployment.addObserver(observer);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+  }
+
+  /** Adds isolated ingresses to the faults of the seed, and returns the number of closed gates. */
+  static int runSeedWithGates(long seed, PrintStream traceOutput) {
+    var simulation = new ControllerSimulation(seed, traceOutput);
+    List<FaultInjector.Fault> faultKinds = FaultInjector.drawFaultKinds(simulation.random);
+    faultKinds.addAll(Collections.nCopies(faultKinds.size(), FaultInjector.Fault.ISOLATED_INGRESS));
+    simulation.runPhases(faultKinds, _ -> true);
+    return simulation.bookedForwarding.getClosedGateCount();
   }
 
   /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
@@ -188,6 +200,7 @@ public final class ControllerSimulation {
             new TimelyAnswers(),
             new MonotonicRevisions(history),
             new LinkCapacity(deployment.getDataPlane(), networkHistory),
+            bookedForwarding,
             new SwitchCapacity(deployment),
             new DisjointMatches(),
             new SingleOwner(deployment),

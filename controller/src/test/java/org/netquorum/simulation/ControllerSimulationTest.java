@@ -49,6 +49,17 @@ class ControllerSimulationTest {
   }
 
   @Test
+  void gatesUnderFaultsBreakNoPromise() {
+    int closedGateCount = 0;
+    for (long seed : new long[] {1, 2, 3, 4, 17, 18}) {
+      closedGateCount +=
+          assertDoesNotThrow(
+              () -> ControllerSimulation.runSeedWithGates(seed, null), "seed " + seed);
+    }
+    assertTrue(closedGateCount >= 4, "only " + closedGateCount + " gates were closed");
+  }
+
+  @Test
   void reusedLabelsBreakNoPromise() {
     long reuseCount = 0;
     for (long seed : new long[] {1, 2, 3, 4, 17, 18}) {

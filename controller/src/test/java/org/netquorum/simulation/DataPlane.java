@@ -19,6 +19,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.GateRules;
 import org.netquorum.switchmodel.Cabling;
 import org.netquorum.switchmodel.Field;
 import org.netquorum.switchmodel.Forwarding;
@@ -289,6 +290,8 @@ public final class DataPlane {
       Integer direction = directionsByPort.get(sender);
       if (visitedSwitches.get(switchIndex)) {
         result = PacketTrace.Result.LOOP;
+      } else if (output == null && isGated(switchIndex, forwarding)) {
+        result = PacketTrace.Result.GATED;
       } else if (output == null) {
         result =
             findReservationRule(switchIndex, forwarding) == null
@@ -320,6 +323,12 @@ public final class DataPlane {
         directions,
         switchIndex,
         output == null ? 0 : output.port());
+  }
+
+  private boolean isGated(int switchIndex, Forwarding forwarding) {
+    return forwarding.rules().stream()
+        .map(getSwitch(switchIndex).getTables()::decodeRule)
+        .anyMatch(rule -> GateRules.isGateKey(rule.getKey()));
   }
 
   private FlowRule findReservationRule(int switchIndex, Forwarding forwarding) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.netquorum.model.EventQueue;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.WorkerPool;
@@ -47,7 +48,9 @@ final class FaultInjector {
     SWITCH_PAUSE,
     SWITCH_DISCONNECTION,
     SLOW_SWITCH,
-    FULL_TABLE
+    FULL_TABLE,
+    /** Never drawn: it is long enough to hide most other faults, so it has its own seeds. */
+    ISOLATED_INGRESS
   }
 
   private final SimulatedDeployment deployment;
@@ -58,6 +61,7 @@ final class FaultInjector {
   private final Consumer<String> trace;
   private final List<Fault> enabledFaults;
   private final Set<Integer> rolledBackIds = new TreeSet<>();
+  private SimulatedSwitch isolatedSwitch;
 
   FaultInjector(
       SimulatedDeployment deployment,
@@ -75,6 +79,7 @@ final class FaultInjector {
 
   static List<Fault> drawFaultKinds(RandomGenerator random) {
     List<Fault> enabledFaults = new ArrayList<>(List.of(Fault.values()));
+    enabledFaults.remove(Fault.ISOLATED_INGRESS);
     Collections.shuffle(enabledFaults, random);
     enabledFaults
         .subList(random.nextInt(2, enabledFaults.size() / 2), enabledFaults.size())
@@ -159,6 +164,7 @@ final class FaultInjector {
           toggleFault(
               switchFault,
               isActive -> target.setSlowdown(isActive ? random.nextInt(100, 5000) : 1));
+      case ISOLATED_INGRESS -> isolateIngress(target);
       case FULL_TABLE -> toggleFault(switchFault, target::setTableFull);
     }
   }
@@ -166,6 +172,43 @@ final class FaultInjector {
   /** Runs the simulation until every fault has ended. */
   void awaitRecoveries() {
     deployment.getEvents().runFor(MAX_FAULT_MILLIS + PAUSE_BACKLOG_MILLIS);
+  }
+
+  /** The switch keeps its rules and stops answering, and most of its links are down for a while. */
+  private void isolateIngress(SimulatedSwitch target) {
+    if (isolatedSwitch != null) {
+      return;
+    }
+    isolatedSwitch = target;
+    List<Integer> links =
+        IntStream.range(0, 2 * dataPlane.getLinkCount())
+            .filter(direction -> dataPlane.getSourceSwitch(direction) == target.getIndex())
+            .filter(_ -> random.nextInt(4) > 0)
+            .mapToObj(direction -> direction / 2)
+            .toList();
+    applyFault(
+        Fault.ISOLATED_INGRESS + " s" + target.getIndex() + ", links " + links,
+        () -> {
+          target.setPaused(true);
+          target.closeConnections();
+        });
+    for (int linkIndex : links) {
+      dataPlane.setLinkCut(linkIndex, true);
+      deployment
+          .getEvents()
+          .schedule(
+              random.nextLong(1500, MAX_FAULT_MILLIS) * EventQueue.MILLISECOND,
+              () -> dataPlane.setLinkCut(linkIndex, false));
+    }
+    deployment
+        .getEvents()
+        .schedule(
+            random.nextLong(2000, MAX_FAULT_MILLIS) * EventQueue.MILLISECOND,
+            () -> {
+              trace.accept("end of fault " + Fault.ISOLATED_INGRESS + " s" + target.getIndex());
+              target.setPaused(false);
+              isolatedSwitch = null;
+            });
   }
 
   private void stopAllHosts() {

@@ -19,12 +19,19 @@ public record PacketTrace(
     List<Integer> directions,
     int lastSwitch,
     int egressPort) {
+  /** Omits a gated link, which carries nothing that is delivered. */
+  public List<Integer> listPassedDirections() {
+    return result == Result.GATED ? directions.subList(0, directions.size() - 1) : directions;
+  }
+
   /** How the route ends. */
   public enum Result {
     DELIVERED,
     DROP_RULE,
     /** No rule of a reservation matches; a static rule may. */
     TABLE_MISS,
+    /** A gate at the end of the last link drops the packet. */
+    GATED,
     LOOP,
     /** The packet is copied, leaves the network with a label, or enters a link without one. */
     WRONG_ENCAPSULATION

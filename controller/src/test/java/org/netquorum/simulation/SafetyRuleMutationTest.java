@@ -31,6 +31,36 @@ class SafetyRuleMutationTest {
           read a release before it is visible ~ reservation/request/ReservationReader \
           ~ state.getLastWriteIndex(id) ~ 0 \
           ~ reservation.ReadVisibilityTest ~ readWaitsUntilTheReleaseIsVisible ~ the read did not wait
+          accept a report for another gate number ~ model/Gate \
+          ~ number == reportedNumber ~ true \
+          ~ reservation.GateScenariosTest ~ reportOfAnEarlierClosingHasNoEffect ~ the gate
+          close a gate on a link that is up ~ reservation/admission/GateDecider \
+          ~ pathSearch.areLinksUp(new int[] {firstLink}) ~ false \
+          ~ reservation.GateScenariosTest ~ gateDoesNotCloseOnALinkThatIsUp ~ the gate
+          use a link before its opening is confirmed ~ model/PortGates \
+          ~ if (blockedLink >= 0) ~ if (blockedLink >= 0 && gates.get(link).needsRule()) \
+          ~ reservation.GateScenariosTest ~ linkIsUnusableUntilItsOpeningIsConfirmed ~ the phase
+          leave a current path on a gated link ~ reservation/GatedLinkStates \
+          ~ (view, gates, LinkState.DOWN) ~ (view, gates, LinkState.UP) \
+          ~ reservation.GateScenariosTest ~ closedGateBreaksACurrentPathAndFreesItWhenItIsRetired ~ the phase
+          free no path that is retired after its gate closed ~ reservation/state/DecisionApplier \
+          ~ if (!state.gates.isEmpty()) ~ if (false) \
+          ~ reservation.GateScenariosTest ~ closedGateBreaksACurrentPathAndFreesItWhenItIsRetired ~ bookings
+          free no path at the report of the ingress ~ reservation/state/DecisionApplier \
+          ~ firstLink == unusedLink ~ false \
+          ~ reservation.GateScenariosTest ~ reportOfTheIngressFreesThePathAndOpensAnUnconfirmedGate ~ bookings
+          free the paths of a removed switch without a gate ~ reservation/inventory/InventoryLoader \
+          ~ setAwaitsGates(true) ~ setAwaitsGates(false) \
+          ~ reservation.GateScenariosTest ~ removalOfADeadIngressRepliesAfterItsGate ~ the reply
+          report a gate before the ingress rule is dropped ~ southbound/rules/GateTracker \
+          ~ unstoppedEntries.isEmpty() ~ true \
+          ~ simulation.PortGateTest ~ gateStaysUntilASlowIngressHasDroppedItsRule ~ BookedForwarding
+          keep an ingress rule that outputs on a gated link ~ southbound/rules/GateTracker \
+          ~ rule.withInstructions(List.of()) ~ rule \
+          ~ southbound.UnreachableSwitchTest ~ sourceDropsARuleOnAGatedLinkUntilTheGateOpens ~ the rule forwards
+          write a gate after the rules of paths ~ southbound/rules/FixedEntry \
+          ~ return EntryPriority.STATIC; ~ return GateRules.isGateKey(key) ? EntryPriority.NEW : EntryPriority.STATIC; \
+          ~ simulation.PortGateTest ~ restartedNeighborGetsItsGateBeforeAnyRuleOfAPath ~ the gate is missing
           fence after a failed ownership read ~ southbound/session/FencingReads \
           ~ confirmed && isLocal ~ isLocal \
           ~ southbound.FencingTest ~ deposedOwnerDoesNotFenceARestartedSwitch ~ is violated|expected: <-1>

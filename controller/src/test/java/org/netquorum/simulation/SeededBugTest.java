@@ -34,6 +34,14 @@ class SeededBugTest {
             ~ view = new ReservationView(record, state.getInventory(), record.isConfirmed()) ~ view = new ReservationView(record, state.getInventory(), false)
           LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressState \
             ~ record.bandwidthMbps() * 1000 ~ record.bandwidthMbps() * 2000
+          BookedForwarding ~ ISOLATED_INGRESS ~ open a gate without its ingress ~ reservation/admission/GateDecider \
+            ~ statesByLink.put(report.link(), report.state()); ~ statesByLink.put(report.link(), report.state() == Gate.State.CLOSED ? Gate.State.OPENING : report.state());
+          BookedForwarding ~ ISOLATED_INGRESS ~ free a path before its gate is confirmed ~ model/PortGates \
+            ~ gate.state() == Gate.State.CLOSED ~ true
+          BookedForwarding ~ ISOLATED_INGRESS ~ report a gate before the flow cache is revalidated ~ southbound/rules/GateTracker \
+            ~ table.runWhenRevalidated( ~ ((java.util.concurrent.Executor) Runnable::run).execute(
+          Convergence ~ ISOLATED_INGRESS ~ never answer a gate at its source ~ southbound/rules/GateTracker \
+            ~ case OPENING -> hasStoppedOutput; ~ case OPENING -> false;
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
             ~ Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1 ~ epochFloor + 1
           BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/read/ReplyLabel \

@@ -3,10 +3,8 @@ package org.netquorum.southbound;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.netquorum.model.PathVersion;
@@ -40,12 +38,6 @@ public final class DataPlaneInvariants {
 
   /** By path revision: the restart counts of the switches when the path was appended. */
   private final Map<Long, int[]> restartCounts = new HashMap<>();
-
-  /** The revisions of the paths that a {@code DOWN} or released record has held. */
-  private final Set<Long> abandonedPaths = new HashSet<>();
-
-  /** Those of them whose first hop has deleted its rule. */
-  private final Set<Long> stoppedPaths = new HashSet<>();
 
   /** By the revision of a renewed path: the revision that created the path. */
   private final Map<Long, Long> originalRevisions = new HashMap<>();
@@ -101,21 +93,17 @@ public final class DataPlaneInvariants {
   /**
    * No command may disturb a hop that an ingress rule leads to. Without early rules, no rule of a
    * committed path is deleted at all; with them, a lagging owner may delete an early rule whose
-   * label is committed. The first hop of a path that was down or released is exempt.
+   * label is committed.
    */
   private void checkHopChange(FlowMatch match, Command command) {
     for (ReservationRecord record : findRecordsWithLabel(match.label())) {
       for (PathVersion path : record.paths()) {
-        if (command instanceof DeleteRule
-            && path.labels()[0] == match.label()
-            && abandonedPaths.contains(path.revision())) {
-          stoppedPaths.add(path.revision());
-        } else if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
+        if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
           require(hasEarlyRules || command instanceof AddRule, "NoValidRuleRemoved", command);
           for (FlowRule ingress : findIngressRules(record)) {
             require(
                 ingress.outLabel() != path.labels()[0]
-                    || isInterrupted(path)
+                    || hasRestartedSwitch(path)
                     || isDelivered(record, path, ingress),
                 "NoValidRuleRemoved",
                 command);
@@ -154,7 +142,7 @@ public final class DataPlaneInvariants {
     Outcome outcome = tracePacket(source.tables, record, paths.getFirst(), ingress);
     require(outcome != Outcome.MISROUTED, "NoMisrouting", subject);
     require(
-        outcome == Outcome.DELIVERED || paths.stream().anyMatch(this::isInterrupted),
+        outcome == Outcome.DELIVERED || paths.stream().anyMatch(this::hasRestartedSwitch),
         invariant,
         subject);
   }
@@ -222,9 +210,6 @@ public final class DataPlaneInvariants {
     if (after != null && after.getCurrentPath() != null) {
       recordRestartCounts(after.getCurrentPath().revision());
     }
-    if (after != null && after.getCurrentPath() == null) {
-      after.paths().forEach(path -> abandonedPaths.add(path.revision()));
-    }
     if (before != null) {
       FakeSwitch source = fixture.getSwitch(before.demand().source());
       findIngressRules(before).forEach(rule -> checkIngress(source, rule));
@@ -268,10 +253,6 @@ public final class DataPlaneInvariants {
         "BookedIngress",
         rule);
     checkDelivery(source, record, paths, rule, "IngressLast", rule);
-  }
-
-  private boolean isInterrupted(PathVersion path) {
-    return stoppedPaths.contains(path.revision()) || hasRestartedSwitch(path);
   }
 
   private boolean hasRestartedSwitch(PathVersion path) {

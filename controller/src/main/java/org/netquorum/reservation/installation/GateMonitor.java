@@ -105,6 +105,11 @@ public final class GateMonitor implements ReservationTable.Listener {
         && !switchStates.hasCondition(switchIndex, SwitchCondition.UNANSWERED_BARRIER);
   }
 
+  /** The packets of a miscabled link would miss its gate. */
+  private boolean isDown(int link) {
+    return linkStates.getState(link) == LinkState.DOWN && !linkStates.isMiscabled(link);
+  }
+
   private void poll() {
     if (!isLeader.getAsBoolean()) {
       startNanosByLink.clear();
@@ -122,7 +127,7 @@ public final class GateMonitor implements ReservationTable.Listener {
     Int2LongOpenHashMap previous = startNanosByLink;
     startNanosByLink = new Int2LongOpenHashMap();
     for (int link : retiredPathCounts.keySet().toIntArray()) {
-      if ((inventory.isLinkRemoved(link) || linkStates.getState(link) == LinkState.DOWN)
+      if ((inventory.isLinkRemoved(link) || isDown(link))
           && !isResponsive(inventory.getSource(link))) {
         long startNanos = previous.getOrDefault(link, nowNanos);
         startNanosByLink.put(link, startNanos);

@@ -50,7 +50,7 @@ public final class CorrectEgress implements DeploymentObserver {
         boolean isCorrect =
             switch (trace.result()) {
               case DELIVERED -> isRequested(source, trace);
-              case DROP_RULE, TABLE_MISS -> true;
+              case DROP_RULE, TABLE_MISS, GATED -> true;
               case LOOP, WRONG_ENCAPSULATION -> false;
             };
         InvariantViolation.check(

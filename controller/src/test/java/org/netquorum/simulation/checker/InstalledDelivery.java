@@ -184,7 +184,8 @@ public final class InstalledDelivery implements DeploymentObserver {
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
                 && hasLostTables(trace.lastSwitch(), entry.firstReserve()))
-            || (trace.result() == PacketTrace.Result.DROP_RULE
+            || ((trace.result() == PacketTrace.Result.DROP_RULE
+                    || trace.result() == PacketTrace.Result.GATED)
                 && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS))
             || (trace.result() == PacketTrace.Result.DROP_RULE
                 && dataPlane

@@ -58,7 +58,7 @@ public final class LinkCapacity implements DeploymentObserver {
     for (SimulatedSwitch source : dataPlane.getSwitches()) {
       for (PacketTrace trace : dataPlane.traceIngressRules(source, lookup)) {
         trace
-            .directions()
+            .listPassedDirections()
             .forEach(direction ->
                 tracesByDirection.computeIfAbsent(direction, _ -> new ArrayList<>()).add(trace));
       }
