@@ -30,3 +30,18 @@ and the receiving port 4,970: the userspace datapath counts each packet into a t
 
 **Cost.** Such a switch revalidates 6 to 8 times a second while it is read. A read that needs a far switch takes one more attempt. Each sample carries 4 more bytes per port.
 The rate omits what the tunnel loses. Above about 30,000 cached flows the age can be too low, since nothing shows the end of a revalidation.
+
+## The end of a revalidation
+
+The age above assumed that a round ends within one poll period. The [evidence for confirmations](revalidation-evidence.md) shows a complete round that began after a flow-mod, and such a round has credited every earlier packet.
+A poll therefore waits for the same `FlowCache` as a confirmation, and its age starts at its own flow-mod. The timer of 20 ms is gone.
+
+| Option | Why not, or why |
+|---|---|
+| Read at once, and date by the last completed evidence | Adds a poll period to the age of every switch, and the first reading has no age |
+| One refresh at a time | With rounds of 100 ms a reading is 200 ms old and the next follows 200 ms later, which is too late for a reader |
+| **Overlapping refreshes, each followed by a reading** | Chosen. The age is two or three rounds, and a reading follows each round |
+
+**Test.** `RevalidationEvidenceTest.countersOfVirtualPortsAreNoNewerThanTheStartOfACompleteRound`, with rounds of 5.5, 180 and 900 ms.
+
+**Cost.** A polled switch uses about 16 sentinels a second. A switch that is too slow for the age bound now gets `STALE_VIEW`, where it got a false age.

@@ -92,6 +92,7 @@ public final class FakeController
 
   boolean failsReservationReads;
   boolean pollsLoad;
+  final Map<Integer, PortCounters> lastCountersBySwitch = new HashMap<>();
   long probeExtensionNanos;
   int extraProbePermits;
 
@@ -527,6 +528,7 @@ public final class FakeController
 
   @Override
   public void onPortStatistics(int switchIndex, PortCounters counters) {
+    lastCountersBySwitch.put(switchIndex, counters);
     observations.add(
         "statistics "
             + switchIndex

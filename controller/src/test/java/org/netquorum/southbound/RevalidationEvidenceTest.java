@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.HandoffTable;
+import org.netquorum.model.PortCounters;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SentinelBudget;
@@ -139,6 +140,35 @@ class RevalidationEvidenceTest {
   void busyIngressConfirmsNoRuleBeforeItsRound(int flowCount) {
     source.tables.model.setExtraFlowCount(flowCount);
     runReservations(3000, 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, LARGE_FLOW_COUNT, HUGE_FLOW_COUNT})
+  void countersOfVirtualPortsAreNoNewerThanTheStartOfACompleteRound(int flowCount) {
+    source.tables.model.setExtraFlowCount(flowCount);
+    FakeController owner = fixture.getController(1);
+    owner.pollsLoad = true;
+    long roundEndMicros = Long.MAX_VALUE;
+    long roundStartNanos = 0;
+    long completeRoundStartNanos = 0;
+    int readingCount = 0;
+    for (int millis = 0; millis < 6000; millis++) {
+      fixture.events.runFor(1);
+      if (source.tables.model.getRoundEndMicros() != roundEndMicros) {
+        if (roundEndMicros != Long.MAX_VALUE) {
+          completeRoundStartNanos = roundStartNanos;
+        }
+        roundEndMicros = source.tables.model.getRoundEndMicros();
+        roundStartNanos = owner.scheduler.getNanos();
+      }
+      PortCounters counters = owner.lastCountersBySwitch.remove(0);
+      if (counters != null) {
+        readingCount++;
+        assertTrue(counters.virtualPorts().length > 0);
+        assertTrue(counters.countersNanos() <= completeRoundStartNanos, "at " + millis + " ms");
+      }
+    }
+    assertTrue(readingCount >= (flowCount == HUGE_FLOW_COUNT ? 2 : 20), readingCount + " readings");
   }
 
   @Test

@@ -1,21 +1,21 @@
 package org.netquorum.southbound.session;
 
+import java.util.function.LongConsumer;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 
 /**
  * Makes Open vSwitch update the counters of its tunnel and patch ports. They get the bytes of
- * cached flows only in a revalidation, which runs every 500 ms and after each flow-mod, even one
- * that changes nothing. See journal/WRONG-66-tunnel-counters.md.
+ * cached flows only in a revalidation, which follows each flow-mod, even one that changes nothing.
+ * Once that flow-mod is revalidated, they include all earlier packets. See
+ * journal/WRONG-66-tunnel-counters.md.
  */
 final class CounterRefresher {
-  /** The time between the flow-mod and the read of the counters. */
-  private static final long REVALIDATION_NANOS = 20_000_000;
-
-  /** Exceeds the age bound of a load reading. */
-  private static final long UNKNOWN_AGE_NANOS = 1_000_000_000;
+  /** Refreshes overlap, so that the counters of a slow switch are read after every round. */
+  private static final int MAX_PENDING_COUNT = 8;
 
   /** No rule of netquorum matches this Ethernet type, the second one for local experiments. */
   private static final ControllerMessage EMPTY_DELETION =
@@ -23,38 +23,32 @@ final class CounterRefresher {
 
   private final Scheduler scheduler;
   private final SwitchSession session;
-  private long lastRefreshNanos;
-  private boolean isPending;
+  private final FlowCache cache;
+  private final LongConsumer reader;
+  private int pendingCount;
+  private long refreshedNanos;
 
-  CounterRefresher(Scheduler scheduler, SwitchSession session) {
+  /** {@code reader} runs after a refresh, with a time that the counters are no older than. */
+  CounterRefresher(
+      Scheduler scheduler, SwitchSession session, FlowCache cache, LongConsumer reader) {
     this.scheduler = scheduler;
     this.session = session;
-    lastRefreshNanos = scheduler.getNanos() - UNKNOWN_AGE_NANOS;
+    this.cache = cache;
+    this.reader = reader;
   }
 
-  boolean isPending() {
-    return isPending;
-  }
-
-  /**
-   * Runs {@code readCounters} after a refresh, and returns a time that those counters are no older
-   * than. That is the previous refresh, since a large flow cache may not have finished this one.
-   */
-  long refreshCounters(Runnable readCounters) {
-    if (!session.isMaster()) {
-      readCounters.run();
-      return scheduler.getNanos() - UNKNOWN_AGE_NANOS;
+  void refreshCounters() {
+    if (pendingCount == MAX_PENDING_COUNT) {
+      return;
     }
-    long previousNanos = lastRefreshNanos;
-    lastRefreshNanos = scheduler.getNanos();
+    pendingCount++;
+    long startNanos = scheduler.getNanos();
     session.sendNow(EMPTY_DELETION);
-    isPending = true;
-    scheduler.schedule(
-        REVALIDATION_NANOS,
-        () -> {
-          isPending = false;
-          readCounters.run();
-        });
-    return previousNanos;
+    cache.runWhenRevalidated(() -> {
+      pendingCount--;
+      refreshedNanos = startNanos;
+      // One round can complete several refreshes, and the reading gets the time of the last.
+      scheduler.execute(() -> reader.accept(refreshedNanos));
+    });
   }
 }

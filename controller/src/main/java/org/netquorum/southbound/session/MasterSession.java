@@ -386,6 +386,7 @@ final class MasterSession {
           .getRules()
           .attach(reconciler, connectionId, actual, session.getPipeline(), flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
+      monitor.setFlowCache(flowCache);
       prepareProbes();
       audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
       ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
@@ -510,6 +511,7 @@ final class MasterSession {
     contents = new TableContents();
     if (writer != null) {
       owned.getRules().detach();
+      monitor.setFlowCache(null);
       writer = null;
       reconciler = null;
       sentinels = null;

@@ -16,6 +16,7 @@ import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.Dialect;
@@ -69,7 +70,6 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private final int switchIndex;
   private final SwitchSession session;
   private final SwitchProber prober;
-  private final CounterRefresher refresher;
   private final Map<Integer, Port> portsByNumber = new HashMap<>();
 
   /** The send times of the unanswered echo requests. */
@@ -79,6 +79,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private final LongArrayList polledBytes = new LongArrayList();
   private final LongArrayList polledReceivedBytes = new LongArrayList();
   private int[] virtualPorts = new int[0];
+  private @Nullable CounterRefresher refresher;
 
   /** Whether the switch has accepted the epoch. */
   private boolean fenced;
@@ -119,7 +120,6 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     this.owned = owned;
     this.session = session;
     observer = context.observer();
-    refresher = new CounterRefresher(context.scheduler(), session);
     switchIndex = owned.getIndex();
     prober = new SwitchProber(context.linkProbes(), switchIndex, owned.getEpoch(), this);
     // Switches acquired together are probed in different ticks.
@@ -219,24 +219,46 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     }
   }
 
+  /** Without a {@code cache}, the counters of virtual ports have no known age, and are not read. */
+  void setFlowCache(@Nullable FlowCache cache) {
+    refresher =
+        cache == null
+            ? null
+            : new CounterRefresher(
+                context.scheduler(),
+                session,
+                cache,
+                refreshedNanos -> readCounters(refreshedNanos, findVirtualLinkPorts()));
+  }
+
   void requestPortStatistics() {
-    if (reporting
-        && !refresher.isPending()
+    if (!mayReadCounters()) {
+      return;
+    }
+    int[] ports = findVirtualLinkPorts();
+    if (ports.length == 0) {
+      readCounters(context.scheduler().getNanos(), ports);
+    } else if (refresher != null) {
+      refresher.refreshCounters();
+    }
+  }
+
+  private boolean mayReadCounters() {
+    return reporting
+        && !owned.isHandingOver()
         && (statisticsXid == SwitchSession.NO_XID
-            || context.scheduler().getNanos() - statisticsNanos > STATISTICS_TIMEOUT_NANOS)) {
+            || context.scheduler().getNanos() - statisticsNanos > STATISTICS_TIMEOUT_NANOS);
+  }
+
+  private void readCounters(long updatedNanos, int[] virtualLinkPorts) {
+    if (mayReadCounters()) {
       polledPorts.clear();
       polledBytes.clear();
       polledReceivedBytes.clear();
-      virtualPorts = findVirtualLinkPorts();
-      statisticsNanos = context.scheduler().getNanos();
-      statisticsXid = SwitchSession.NO_XID;
-      Runnable readCounters = () -> statisticsXid = session.sendNow(Request.PORT_STATISTICS);
-      if (virtualPorts.length > 0) {
-        countersNanos = refresher.refreshCounters(readCounters);
-      } else {
-        countersNanos = statisticsNanos;
-        readCounters.run();
-      }
+      virtualPorts = virtualLinkPorts;
+      countersNanos = updatedNanos;
+      statisticsNanos = virtualPorts.length == 0 ? updatedNanos : context.scheduler().getNanos();
+      statisticsXid = session.sendNow(Request.PORT_STATISTICS);
     }
   }
 
