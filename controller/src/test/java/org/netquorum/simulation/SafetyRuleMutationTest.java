@@ -54,7 +54,7 @@ class SafetyRuleMutationTest {
           ~ reservation.GateScenariosTest ~ removalOfADeadIngressRepliesAfterItsGate ~ the reply
           report a gate before the ingress rule is dropped ~ southbound/rules/GateTracker \
           ~ unstoppedEntries.isEmpty() ~ true \
-          ~ simulation.PortGateTest ~ gateStaysUntilASlowIngressHasDroppedItsRule ~ BookedForwarding
+          ~ southbound.UnreachableSwitchTest ~ slowSourceReportsAGateOnlyAfterItsLastRule ~ a rule forwards
           keep an ingress rule that outputs on a gated link ~ southbound/rules/GateTracker \
           ~ rule.withInstructions(List.of()) ~ rule \
           ~ southbound.UnreachableSwitchTest ~ sourceDropsARuleOnAGatedLinkUntilTheGateOpens ~ the rule forwards

@@ -78,6 +78,22 @@ class UnreachableSwitchTest {
     fixture.invariants.checkConverged();
   }
 
+  @Test
+  void slowSourceReportsAGateOnlyAfterItsLastRule() {
+    for (int count = 0; count < 300; count++) {
+      fixture.reserve(null, 1, 0, 1, 2);
+    }
+    fixture.events.runFor(2000);
+    fixture.getSwitch(0).nanosPerCommand = 2_000_000;
+    commitGate(Gate.State.CLOSING, 7);
+    List<Report> reports = fixture.getController(1).gateReports;
+    for (int millis = 0; millis < 10_000 && reports.isEmpty(); millis++) {
+      fixture.events.runFor(1);
+    }
+    assertEquals(1, reports.size());
+    assertFalse(listOutPortsOfSource().contains(2), "a rule forwards");
+  }
+
   private List<Integer> listOutPortsOfSource() {
     return fixture.getSwitch(0).listRules().stream().map(FlowRule::outPort).sorted().toList();
   }
