@@ -57,6 +57,7 @@ final class EqualReplicas {
               path.revision(),
               Arrays.hashCode(path.links()),
               Arrays.hashCode(path.labels()),
+              path.segments(),
               path.bookedMbps());
     }
     return hash;

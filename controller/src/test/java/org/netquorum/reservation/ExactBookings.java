@@ -15,10 +15,12 @@ import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.SharedRuleInvariants;
 import org.netquorum.reservation.state.TableBookings;
 
 /**
- * Paths connect their endpoints with unique labels, and bookings equal a recount within capacity.
+ * Paths connect their endpoints with unique labels or exact shared rules, and bookings equal a
+ * recount within capacity.
  */
 final class ExactBookings {
   void check(ReservationStateMachine state) {
@@ -37,7 +39,7 @@ final class ExactBookings {
         for (int hop = 0; hop < links.length; hop++) {
           largestMbps.merge(links[hop], path.bookedMbps(), Math::max);
           InvariantViolation.check(
-              labels.add(List.of(links[hop], path.labels()[hop])),
+              path.segments() != null || labels.add(List.of(links[hop], path.labels()[hop])),
               this,
               () -> "a label of " + record.id() + " is used twice");
         }
@@ -47,6 +49,7 @@ final class ExactBookings {
     for (int link = 0; link < expectedMbps.length; link++) {
       checkLink(state, link, expectedMbps[link]);
     }
+    SharedRuleInvariants.assertExactRules(state.getState());
     checkSwitches(state);
   }
 
@@ -60,12 +63,17 @@ final class ExactBookings {
       Demand demand = record.demand();
       boolean isReleased = record.phase() == ReservationRecord.Phase.RELEASED;
       ruleCounts[demand.source()]++;
-      ruleCounts[demand.destination()] += record.paths().isEmpty() && !isReleased ? 1 : 0;
+      ruleCounts[demand.destination()] +=
+          record.paths().isEmpty() && !isReleased && !record.legs().getFirst().sharesEgress()
+              ? 1
+              : 0;
       meterCounts[demand.source()] += record.paths().size() > 1 ? 2 : 1;
       long bookedMbps = isReleased ? 0 : record.bandwidthMbps();
       for (PathVersion path : record.paths()) {
         bookedMbps = Math.max(bookedMbps, path.bookedMbps());
-        IntStream.of(path.links()).forEach(link -> ruleCounts[inventory.getTarget(link)]++);
+        if (path.segments() == null) {
+          IntStream.of(path.links()).forEach(link -> ruleCounts[inventory.getTarget(link)]++);
+        }
       }
       TrafficMatch match = demand.match();
       if (match != null) {
@@ -78,6 +86,7 @@ final class ExactBookings {
       }
     }
     for (int switchIndex = 0; switchIndex < ruleCounts.length; switchIndex++) {
+      state.getSharedRules().forEachRule(switchIndex, rule -> ruleCounts[rule.switchIndex()]++);
       checkTable(state, switchIndex, TableKind.RULES, ruleCounts[switchIndex]);
       checkTable(state, switchIndex, TableKind.METERS, meterCounts[switchIndex]);
     }

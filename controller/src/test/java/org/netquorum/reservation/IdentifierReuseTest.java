@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +28,12 @@ class IdentifierReuseTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster(LINK);
   private final Set<Integer> labels = new HashSet<>();
+
+  /** {@code SharedRulesTest} covers the labels of shared rules. */
+  @BeforeEach
+  void usePerHopRules() {
+    cluster.linkStates.mtuBytes = 0;
+  }
 
   @Test
   void replacedSwitchContinuesItsLabelsAlsoWhenTheFirstDpidReturns() {

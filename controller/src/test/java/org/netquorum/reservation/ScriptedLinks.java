@@ -34,6 +34,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   private final Map<Integer, ByteString> overridingRulesBySwitch = new HashMap<>();
   final Set<Integer> flappingLinks = new HashSet<>();
   final Set<Integer> unreachableSwitches = new HashSet<>();
+
+  /** The result of the full-size probes of each link, unless {@link #mtusBytesByLink} has one. */
+  int mtuBytes = 1526;
+
+  final Map<Integer, Integer> mtusBytesByLink = new HashMap<>();
   private long changeCount;
   private boolean late;
   boolean current = true;
@@ -70,6 +75,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   @Override
   public boolean isDamped(int directedLink) {
     return flappingLinks.contains(directedLink / 2);
+  }
+
+  @Override
+  public int getVerifiedMtuBytes(int directedLink) {
+    return mtusBytesByLink.getOrDefault(directedLink / 2, mtuBytes);
   }
 
   @Override

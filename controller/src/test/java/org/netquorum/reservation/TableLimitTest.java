@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,12 @@ import org.netquorum.reservation.wire.Request;
 class TableLimitTest {
   private final ScriptedCluster cluster =
       new ScriptedCluster("a b 1000 10", "b d 1000 10", "a c 1000 20", "c d 1000 20");
+
+  /** {@link PathFormTest} covers the bookings of shared rules. */
+  @BeforeEach
+  void usePerHopRules() {
+    cluster.linkStates.mtuBytes = 0;
+  }
 
   @AfterEach
   void checkBookings() {
@@ -141,8 +148,10 @@ class TableLimitTest {
     assertNoCapacity(cluster.reserve(1, "r1", "a", "d", 1));
   }
 
-  @Test
-  void restorationsCompleteWithoutAnyFreeEntryAtTheirEnds() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1512})
+  void restorationsCompleteWithoutAnyFreeEntryAtTheirEnds(int mtuBytes) {
+    cluster.linkStates.mtuBytes = mtuBytes;
     IntStream.range(0, 40).forEach(index -> reserve("r" + index));
     cluster.await(
         loadNode(Node.newBuilder().setId("d").setMaxRules(getBookedCount("d", TableKind.RULES))));

@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
+import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SegmentStack;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.NewPath;
 import org.netquorum.reservation.state.ReplicaState;
@@ -38,13 +41,43 @@ final class PathLabeler {
    */
   @Nullable List<NewPath> labelPaths(
       MemoryBudget budget, Demand demand, int[] links, boolean isMove) {
-    List<int[]> directions =
-        demand.options().bidirectional() ? List.of(links, reverseLinks(links)) : List.of(links);
+    List<int[]> directions = listDirections(demand, links);
+    int[] ingresses = new int[isMove ? 0 : directions.size()];
+    Arrays.setAll(ingresses, index -> index == 0 ? demand.source() : demand.destination());
     List<NewPath> paths =
-        links.length > 0 && carriesSegments(demand, links) && budget.canAddSharedRules(state)
-            ? labelSegments(demand, directions, isMove)
+        carriesSegments(demand, links)
+            ? labelSegments(budget, demand, directions, /* mayUseHeadroom= */ isMove, ingresses)
             : null;
     return paths == null ? labelHops(directions) : paths;
+  }
+
+  /** Returns paths of the given form, or null. Segments are optional, so they use no headroom. */
+  @Nullable List<NewPath> labelConversion(
+      MemoryBudget budget, Demand demand, int[] links, boolean toSegments) {
+    List<int[]> directions = listDirections(demand, links);
+    return toSegments
+        ? labelSegments(budget, demand, directions, /* mayUseHeadroom= */ false)
+        : labelHops(directions);
+  }
+
+  /** Returns false if a leg that has only shared egress rules lacks an entry for one of its own. */
+  boolean fitsEgresses(ReservationRecord record, List<NewPath> paths) {
+    for (NewPath path : paths) {
+      Leg leg = record.findLeg(path.role());
+      int egress =
+          path.role().isReverse() ? record.demand().source() : record.demand().destination();
+      if (path.segments() == null
+          && leg != null
+          && leg.sharesEgress()
+          && state
+                  .getBookings()
+                  .getTables()
+                  .getFreeCount(egress, TableKind.RULES, /* mayUseHeadroom= */ true)
+              <= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A probe crosses its link in both directions. */
@@ -55,15 +88,20 @@ final class PathLabeler {
         return false;
       }
     }
-    return true;
+    return links.length > 0;
   }
 
   private @Nullable List<NewPath> labelSegments(
-      Demand demand, List<int[]> directions, boolean isMove) {
+      MemoryBudget budget,
+      Demand demand,
+      List<int[]> directions,
+      boolean mayUseHeadroom,
+      int... ingresses) {
+    if (!budget.canAddSharedRules(state)) {
+      return null;
+    }
     SegmentLabeler labeler = new SegmentLabeler(state);
     List<NewPath> paths = new ArrayList<>(directions.size());
-    int[] ingresses = new int[isMove ? 0 : directions.size()];
-    Arrays.setAll(ingresses, index -> index == 0 ? demand.source() : demand.destination());
     for (int[] links : directions) {
       int splitHop = SplitPoints.findSplitHop(state.getInventory(), links);
       NewPath path = labeler.labelPath(demand, getRole(paths.size()), links, splitHop);
@@ -72,7 +110,7 @@ final class PathLabeler {
       }
       paths.add(path);
     }
-    return labeler.fitsTables(/* mayUseHeadroom= */ isMove, ingresses) ? paths : null;
+    return labeler.fitsTables(mayUseHeadroom, ingresses) ? paths : null;
   }
 
   private @Nullable List<NewPath> labelHops(List<int[]> directions) {
@@ -88,6 +126,10 @@ final class PathLabeler {
       paths.add(new NewPath(getRole(paths.size()), links, pathLabels, /* segments= */ null));
     }
     return paths;
+  }
+
+  private static List<int[]> listDirections(Demand demand, int[] links) {
+    return demand.options().bidirectional() ? List.of(links, reverseLinks(links)) : List.of(links);
   }
 
   private static LegRole getRole(int directionIndex) {

@@ -98,6 +98,9 @@ final class PathRules {
     if (paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
+    if (!labeler.fitsEgresses(record, paths)) {
+      return Outcome.NO_CAPACITY;
+    }
     log.getWriter().addMove(record.slot(), bandwidthMbps, paths, isAwaited);
     return Outcome.APPLIED;
   }
@@ -117,8 +120,8 @@ final class PathRules {
         || !budget.canAddPath(state, record, links.length)) {
       return false;
     }
-    List<NewPath> paths = labeler.labelPaths(budget, record.demand(), links, /* isMove= */ true);
-    if (paths == null || (paths.getFirst().segments() != null) != toSegments) {
+    List<NewPath> paths = labeler.labelConversion(budget, record.demand(), links, toSegments);
+    if (paths == null || !labeler.fitsEgresses(record, paths)) {
       return false;
     }
     log.getWriter().addMove(record.slot(), bandwidthMbps, paths, /* isAwaited= */ false);

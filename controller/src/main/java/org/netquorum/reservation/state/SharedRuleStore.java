@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SharedRuleTable;
 import org.netquorum.reservation.wire.StoredSharedRules;
 
@@ -17,7 +19,9 @@ import org.netquorum.reservation.wire.StoredSharedRules;
  * <p>A path refers to the first rule of each of its segments and to its service rule, and a
  * referenced rule refers to its successor. So a change of a path stops at the first rule that
  * another path uses. A second count covers only current paths: a rule without such a reference is
- * booked as retiring. A rule is removed by the operation that drops its last reference.
+ * booked as retiring. An unreleased leg without a current path keeps referring to the two rules at
+ * its egress, so that it can return without a free entry there. A rule is removed by the operation
+ * that drops its last reference.
  */
 public final class SharedRuleStore implements SharedRuleTable {
   /**
@@ -106,6 +110,7 @@ public final class SharedRuleStore implements SharedRuleTable {
       LinkBookings bookings, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     // Additions come first, so that a rule of both an old and a new path stays referenced.
     if (after != null) {
+      changeKeptRules(bookings, after, 1);
       for (int path = after.getFirstPath();
           path < after.getLength();
           path = after.getNextPath(path)) {
@@ -125,6 +130,7 @@ public final class SharedRuleStore implements SharedRuleTable {
       }
     }
     if (before != null) {
+      changeKeptRules(bookings, before, -1);
       for (int path = before.getFirstPath();
           path < before.getLength();
           path = before.getNextPath(path)) {
@@ -132,6 +138,20 @@ public final class SharedRuleStore implements SharedRuleTable {
             && findSamePath(before, path, after) == EncodedRecord.NO_PATH) {
           changePath(bookings, before, path, -1, before.isCurrentPath(path) ? -1 : 0);
         }
+      }
+    }
+  }
+
+  private void changeKeptRules(LinkBookings bookings, EncodedRecord record, int delta) {
+    for (int index = 0; index < LegRole.ALL.size(); index++) {
+      LegRole role = LegRole.ALL.get(index);
+      if (record.sharesEgress(role)
+          && !record.isLegActive(role)
+          && record.getPhase() != Phase.RELEASED) {
+        int egress = role.isReverse() ? record.getSource() : record.getDestination();
+        int serviceLabel = findLabel(egress, LabelRule.Deliver.of(record.decodeDemand(), role));
+        changeChain(bookings, egress, entries.findLabel(egress, ActionCodes.POP), delta, delta);
+        changeChain(bookings, egress, serviceLabel, delta, delta);
       }
     }
   }

@@ -110,8 +110,8 @@ public sealed interface SwitchShortage {
       if (record.paths().size() == 1) {
         checkTable(bookings, demand.source(), TableKind.METERS, /* isMove= */ true, shortages);
       }
-      if (record.legs().getFirst().sharesEgress()
-          || record.paths().stream()
+      if (!record.legs().getFirst().sharesEgress()
+          && record.paths().stream()
               .mapToInt(path -> inventory.getTarget(path.links()[path.links().length - 1]))
               .anyMatch(lastSwitch -> lastSwitch == demand.destination())) {
         checkTable(bookings, demand.destination(), TableKind.RULES, /* isMove= */ true, shortages);

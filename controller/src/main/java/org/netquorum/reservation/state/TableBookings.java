@@ -15,10 +15,9 @@ import org.netquorum.reservation.wire.LearnedLimit;
  * The rules and meters booked on each switch of one inventory version (journal/booked-entries.md).
  *
  * <p>A shared rule is booked once. A leg books a rule per hop of each path without segments, an
- * ingress rule, a meter, and a second meter while it has several paths. Unless its newest path has
- * segments, it keeps an egress rule until its release, even without a path. So once its old paths
- * are retired, a {@code DOWN} record holds no entry that it cannot use again, and no restoration
- * waits for another one.
+ * ingress rule, a meter, and a second meter while it has several paths. Until its release it keeps
+ * the egress rules of its newest path, its own or shared ones. So once its old paths are retired, a
+ * {@code DOWN} record needs no further entry at either end, and no restoration waits for another.
  *
  * <p>Threads use it as they use {@link LinkBookings}.
  */

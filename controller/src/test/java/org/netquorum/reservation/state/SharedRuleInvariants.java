@@ -17,15 +17,25 @@ import org.netquorum.model.ReservationRecord;
 public final class SharedRuleInvariants {
   private SharedRuleInvariants() {}
 
-  /** Asserts that each path's labels lead along its links, and that every rule has such a path. */
+  /** Asserts that each path's labels lead along its links, and that every rule has a user. */
   public static void assertExactRules(ReplicaState state) {
     Set<LabelRule> referencedRules = new HashSet<>();
     try (Stream<ReservationRecord> records = state.store.copyRecords()) {
       records.forEach(record -> {
         for (Leg leg : record.legs()) {
+          LabelRule.Deliver service = LabelRule.Deliver.of(record.demand(), leg.role());
+          if (leg.sharesEgress() && record.phase() != ReservationRecord.Phase.RELEASED) {
+            int egress =
+                leg.role().isReverse() ? record.demand().source() : record.demand().destination();
+            for (LabelRule.Action action : List.of(new LabelRule.Pop(), service)) {
+              referencedRules.add(
+                  state
+                      .getSharedRules()
+                      .findRule(egress, state.getSharedRules().findLabel(egress, action)));
+            }
+          }
           for (PathVersion path : leg.paths()) {
             if (path.segments() != null) {
-              LabelRule.Deliver service = LabelRule.Deliver.of(record.demand(), leg.role());
               List<LabelRule> rules = tracePath(state, path, service);
               assertEquals(
                   rules, path.listRules(state.getInventory(), state.getSharedRules(), service));

@@ -118,15 +118,16 @@ class SharedRulesTest {
   }
 
   @Test
-  void downRecordKeepsAnEgressRuleOnlyIfItsNewestPathHadItsOwn() throws IOException {
+  void downRecordKeepsOnlyTheEgressRulesOfItsNewestPath() throws IOException {
     int slot = createRecord(7, 0, 0, 4);
     fixture.writer.addMarkDown(slot, DownReason.NO_PATH);
     fixture.applyDecision();
     confirmRecord(slot);
-    assertEquals(0, countBookedRules(2));
+    assertEquals(List.of(0, 2), List.of(countBookedRules(1), countBookedRules(2)));
     ReservationStateMachine loaded =
         DecisionFixture.readSnapshot(DecisionFixture.writeSnapshot(state));
-    assertTrue(loaded.getRecord(slot).legs().getFirst().sharesEgress());
+    SharedRuleInvariants.assertExactRules(loaded.getState());
+    assertArrayEquals(listCounts(state, 2), listCounts(loaded.getState(), 2));
 
     fixture.moveRecord(slot, 1, 0, 4);
     fixture.writer.addMarkDown(slot, DownReason.NO_PATH);
