@@ -32,6 +32,7 @@ public record DemandOptions(
 
   // The indexes of the fields that EncodedRecord reads without decoding.
   static final int ALLOW_OVERLAP_FIELD = 0;
+  static final int PAYLOAD_FIELD = 2;
   static final int PRIORITY_FIELD = 3;
 
   /** What the packets of a path carry. Ordinals are stored on disk. */
@@ -54,6 +55,18 @@ public record DemandOptions(
   public DemandOptions withAllowOverlap(boolean value) {
     return new DemandOptions(
         value, bidirectional, payload, priority, protection, exclusions, description, tenant);
+  }
+
+  public DemandOptions withService(boolean isBidirectional, Payload value) {
+    return new DemandOptions(
+        allowOverlap,
+        isBidirectional,
+        value,
+        priority,
+        protection,
+        exclusions,
+        description,
+        tenant);
   }
 
   public DemandOptions withDescription(String value) {

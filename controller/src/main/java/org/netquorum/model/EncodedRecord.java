@@ -216,11 +216,6 @@ public sealed class EncodedRecord permits RecordBuffer {
     return getConfirmedRevision() == getRevision();
   }
 
-  /** Like {@link #canConfirm(LegRole, long)} for the forward primary leg. */
-  public final boolean canConfirm(long revision) {
-    return canConfirm(LegRole.FORWARD_PRIMARY, revision);
-  }
-
   /**
    * Returns whether a confirmation of {@code revision} may be logged. Without paths only the
    * current revision shows that the ingress has stopped, since a gate may have freed them.
@@ -274,6 +269,16 @@ public sealed class EncodedRecord permits RecordBuffer {
   public final boolean allowsOverlap() {
     return getOptionsLength() > 0
         && data[offset + getOptionsOffset() + DemandOptions.ALLOW_OVERLAP_FIELD] != 0;
+  }
+
+  public final boolean isEthernet() {
+    return getOptionsLength() > 0
+        && data[offset + getOptionsOffset() + DemandOptions.PAYLOAD_FIELD]
+            == DemandOptions.Payload.ETHERNET.ordinal();
+  }
+
+  public final boolean isBidirectional() {
+    return hasLeg(LegRole.REVERSE_PRIMARY);
   }
 
   public final int getPriority() {

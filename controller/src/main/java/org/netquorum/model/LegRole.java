@@ -20,4 +20,9 @@ public enum LegRole {
   public boolean isStandby() {
     return this == FORWARD_STANDBY || this == REVERSE_STANDBY;
   }
+
+  /** Returns the role with the same purpose in the other direction. */
+  public LegRole getOpposite() {
+    return ALL.get(ordinal() ^ 1);
+  }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.model;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * ACTIVE} has no active leg. The ingress owner then confirms {@code revision} for that leg, which
  * retires its older paths. A released record is removed once all legs are confirmed. A resize that
  * fits the current paths changes {@code revision} and {@code bandwidthMbps} only.
+ *
+ * <p>The paths of a reverse leg are those of the forward leg, over the same links in the opposite
+ * order and with the same revisions. Each ingress retires them by itself. A path between two ports
+ * of one switch has no links.
  *
  * <p>If the ingress does not confirm, a {@link Gate} frees the retired paths instead, and leaves
  * the leg unconfirmed. Release 0.3.0 instead <em>truncated</em> such a path to its first link; that
@@ -99,7 +104,64 @@ public record ReservationRecord(
     return legs.stream().filter(leg -> leg.role() == role).findAny().orElse(null);
   }
 
-  /** Returns the paths of the forward primary leg. */
+  /** Returns whether the record has a reverse leg, which one of {@link #listDirections} has not. */
+  public boolean isBidirectional() {
+    return reverseBindingLabel != 0;
+  }
+
+  /** Returns the role of the first leg, which is reverse only in a {@link #getDirection}. */
+  public LegRole getRole() {
+    return legs.getFirst().role();
+  }
+
+  /** Returns the {@link #getDirection} of each direction, the forward one first. */
+  public List<ReservationRecord> listDirections() {
+    return isBidirectional()
+        ? List.of(getDirection(/* isReverse= */ false), getDirection(/* isReverse= */ true))
+        : List.of(this);
+  }
+
+  /**
+   * Returns one direction as a one-way record from its ingress to its egress, with the match, the
+   * binding label, the paths and the confirmations of that direction alone.
+   */
+  public ReservationRecord getDirection(boolean isReverse) {
+    if (!isBidirectional()) {
+      return this;
+    }
+    return new ReservationRecord(
+        id,
+        slot,
+        createdRevision,
+        isReverse ? demand.reverse() : demand,
+        isReverse ? reverseBindingLabel : bindingLabel,
+        /* reverseBindingLabel= */ 0,
+        phase,
+        downReason,
+        bandwidthMbps,
+        revision,
+        modifiedIndex,
+        changedAtMillis,
+        legs.stream().filter(leg -> leg.role().isReverse() == isReverse).toList(),
+        awaitedRevision,
+        supersededRevision,
+        lastHopCount);
+  }
+
+  /** Returns the directed links of the current paths of all legs. */
+  public int[] getCurrentLinks() {
+    return legs.stream()
+        .filter(Leg::isActive)
+        .flatMapToInt(leg -> Arrays.stream(leg.paths().getLast().links()))
+        .toArray();
+  }
+
+  /** Returns the paths of the reverse primary leg, or none in a one-way record. */
+  public List<PathVersion> getReversePaths() {
+    return isBidirectional() ? legs.get(1).paths() : List.of();
+  }
+
+  /** Returns the paths of the first leg, which is the forward primary one of a whole record. */
   public List<PathVersion> paths() {
     return legs.getFirst().paths();
   }
@@ -147,9 +209,18 @@ public record ReservationRecord(
     return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
   }
 
-  /** Returns the path with {@code pathRevision} if it can carry this active record, or null. */
+  /**
+   * Returns the path with {@code pathRevision} if it can carry each direction of this active
+   * record, or null.
+   */
   public @Nullable PathVersion findRenewablePath(long pathRevision) {
-    for (PathVersion path : paths()) {
+    return isBidirectional() && findRenewablePath(getReversePaths(), pathRevision) == null
+        ? null
+        : findRenewablePath(paths(), pathRevision);
+  }
+
+  private @Nullable PathVersion findRenewablePath(List<PathVersion> paths, long pathRevision) {
+    for (PathVersion path : paths) {
       if (path.revision() == pathRevision) {
         return phase == Phase.ACTIVE && path.bookedMbps() >= bandwidthMbps ? path : null;
       }

@@ -1,9 +1,12 @@
 package org.netquorum.model;
 
 /**
- * The IPv4 traffic of a reservation. A port, VLAN or prefix length of 0 matches all; an {@code
- * egressPort} of 0 is the LOCAL port, and an {@code egressVlan} of 0 keeps the tag. Host bits of
- * the addresses are 0.
+ * The traffic of a reservation. A port, VLAN or prefix length of 0 matches all, and an {@code
+ * egressPort} of 0 is the LOCAL port. Host bits of the addresses are 0.
+ *
+ * <p>IPv4 packets keep their tag, and have no {@code egressVlan}. An Ethernet frame loses the tag
+ * {@code vlan} at the ingress and gets the tag {@code egressVlan} at the egress, each unless it is
+ * 0.
  */
 public record TrafficMatch(
     int inPort,
@@ -49,6 +52,20 @@ public record TrafficMatch(
         data[offset + 5],
         data[offset + 6],
         data[offset + 7]);
+  }
+
+  /** Returns the match of the replies to this traffic. */
+  public TrafficMatch reverse(DemandOptions.Payload payload) {
+    boolean swapsVlans = payload == DemandOptions.Payload.ETHERNET;
+    return new TrafficMatch(
+        egressPort,
+        swapsVlans ? egressVlan : vlan,
+        destinationAddress,
+        destinationPrefixLength,
+        sourceAddress,
+        sourcePrefixLength,
+        inPort,
+        swapsVlans ? vlan : egressVlan);
   }
 
   /** Returns the fields in the order of their declaration, which the log stores. */

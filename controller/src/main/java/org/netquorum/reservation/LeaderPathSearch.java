@@ -2,24 +2,22 @@ package org.netquorum.reservation;
 
 import java.util.List;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 
 /** Runs the searches of admission with the planner that origins use, and counts their results. */
 record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) implements PathSearch {
   @Override
-  public PathResult findPath(
-      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
-    PathResult result = planner.findBestPath(bookings, demand, bandwidthMbps, heldPaths);
+  public PathResult findPath(LinkBookings bookings, PathRequirement path) {
+    PathResult result = planner.findBestPath(bookings, path);
     if (result instanceof PathResult.NoCapacity
-        && planner.findBlockingSwitch(bookings, demand, bandwidthMbps, heldPaths) != null) {
+        && planner.findBlockingSwitch(bookings, path) != null) {
       // This becomes a conflict, so the origin searches again, and its refusal names the switch.
       result = new PathResult.NoPath();
     }

@@ -15,7 +15,6 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchStateTable;
@@ -127,13 +126,8 @@ public final class PathPlanner {
    * @param contendedMbps the bandwidth that concurrent proposals may book on a directed link
    */
   public Plan planPath(
-      LinkBookings bookings,
-      Demand demand,
-      long bandwidthMbps,
-      List<PathVersion> heldPaths,
-      IntToLongFunction contendedMbps) {
-    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, heldPaths);
-    PathResult result = findBestPath(bookings, demand, path);
+      LinkBookings bookings, PathRequirement path, IntToLongFunction contendedMbps) {
+    PathResult result = findBestPath(bookings, path);
     return new Plan(
         bookings.getInventory().getRevision(),
         result,
@@ -141,15 +135,12 @@ public final class PathPlanner {
             ? addAlternative(
                 links,
                 bookings,
-                demand,
                 path,
                 contendedMbps,
-                DrainedLinkStates.excludeDrains(linkStates, bookings.getInventory(), demand)
+                DrainedLinkStates.excludeDrains(linkStates, bookings.getInventory(), path.demand())
                     ::getState)
             : List.of(),
-        result instanceof PathResult.NoCapacity
-            ? findBlockingSwitch(bookings, demand, bandwidthMbps, heldPaths)
-            : null);
+        result instanceof PathResult.NoCapacity ? findBlockingSwitch(bookings, path) : null);
   }
 
   /**
@@ -199,8 +190,7 @@ public final class PathPlanner {
 
   /** Returns the full links without which {@code record} would have a path. */
   public int[] findBlockingLinks(LinkBookings bookings, ReservationRecord record) {
-    return findBestPath(
-                bookings, record.demand(), PathRequirement.ofMove(record, record.bandwidthMbps()))
+    return findBestPath(bookings, PathRequirement.ofMove(record, record.bandwidthMbps()))
             instanceof PathResult.NoCapacity(int[] fullLinks)
         ? fullLinks
         : IntArrays.EMPTY_ARRAY;
@@ -274,8 +264,7 @@ public final class PathPlanner {
     return new RestorationSearch(
         result.links() == null
             ? List.of()
-            : addAlternative(
-                result.links(), bookings, record.demand(), path, contendedMbps, states),
+            : addAlternative(result.links(), bookings, path, contendedMbps, states),
         result.excludedUncertain(),
         excludedFull[0]);
   }
@@ -284,13 +273,8 @@ public final class PathPlanner {
    * Links into an avoided switch count as full. A {@code NoCapacity} result omits them, since the
    * state machine can check bookings but not the view.
    */
-  public PathResult findBestPath(
-      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
-    return findBestPath(
-        bookings, demand, PathRequirement.ofRequest(demand, bandwidthMbps, heldPaths));
-  }
-
-  private PathResult findBestPath(LinkBookings bookings, Demand demand, PathRequirement path) {
+  public PathResult findBestPath(LinkBookings bookings, PathRequirement path) {
+    Demand demand = path.demand();
     IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
     PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), isAvoided);
     PathResult result =
@@ -304,17 +288,15 @@ public final class PathPlanner {
         : result;
   }
 
-  /** Returns the id of an avoided switch on a path that has {@code bandwidthMbps}, or null. */
-  public @Nullable String findBlockingSwitch(
-      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+  /** Returns the id of an avoided switch on a path that has the bandwidth, or null. */
+  public @Nullable String findBlockingSwitch(LinkBookings bookings, PathRequirement path) {
+    Demand demand = path.demand();
     Inventory inventory = bookings.getInventory();
     if (avoidedSwitches.getSwitches(inventory).isEmpty()) {
       return null;
     }
     // A switch that refuses rules may also have a learned limit, so only the bandwidth counts.
-    PathQuery query =
-        createQuery(
-            demand, link -> bookings.hasCapacity(link, bandwidthMbps, heldPaths), _ -> false);
+    PathQuery query = createQuery(demand, link -> bookings.hasCapacity(link, path), _ -> false);
     // A switch that leaves barriers unanswered often has stale links too.
     int[] links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
     return links == null
@@ -329,7 +311,6 @@ public final class PathPlanner {
   private List<Route> addAlternative(
       int[] bestLinks,
       LinkBookings bookings,
-      Demand demand,
       PathRequirement path,
       IntToLongFunction contendedMbps,
       IntFunction<LinkState> states) {
@@ -337,13 +318,16 @@ public final class PathPlanner {
         link ->
             bookings.canAddPath(link, path)
                 && bookings.hasCapacity(
-                    link, path.bandwidthMbps() + contendedMbps.applyAsLong(link), path.heldPaths());
+                    link,
+                    path,
+                    contendedMbps.applyAsLong(link),
+                    path.isBidirectional() ? contendedMbps.applyAsLong(link ^ 1) : 0);
     // Contention does not justify a damped link.
     IntPredicate isUndamped = link -> states.apply(link) != LinkState.DAMPED;
     int[] alternative =
         Arrays.stream(bestLinks).allMatch(isUncontended)
             ? null
-            : findLinks(bookings, demand, isUncontended.and(isUndamped), states).links();
+            : findLinks(bookings, path.demand(), isUncontended.and(isUndamped), states).links();
     return alternative == null
         ? List.of(createRoute(bestLinks))
         : List.of(createRoute(bestLinks), createRoute(alternative));

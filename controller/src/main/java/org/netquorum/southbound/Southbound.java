@@ -105,8 +105,9 @@ public final class Southbound {
             new VisibilityTracker(),
             hopExchange,
             flowCacheLag,
-            (slot, revision) ->
-                toStateThread.execute(() -> installListener.onIngressConfirmed(slot, revision)),
+            (slot, role, revision) ->
+                toStateThread.execute(
+                    () -> installListener.onIngressConfirmed(slot, role, revision)),
             reservations::getLearnedLimit,
             (switchIndex, kind, limit) ->
                 toStateThread.execute(

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.LinkState;
 import org.netquorum.reservation.ReservationCounters.Counter;
 
@@ -67,7 +68,10 @@ class ConflictRepairTest {
         .getFirst()
         .manager
         .getInstallListener()
-        .onIngressConfirmed(record.slot(), cluster.getState().getRecord(record.slot()).revision());
+        .onIngressConfirmed(
+            record.slot(),
+            LegRole.FORWARD_PRIMARY,
+            cluster.getState().getRecord(record.slot()).revision());
     cluster.advanceMillis(1);
     cluster.confirmsIngress = true;
     cluster.await(cluster.reserve(2, "new", "a", "b", 100));

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -167,7 +168,7 @@ class EvictionTest {
               .getLast()
               .manager
               .getInstallListener()
-              .onIngressConfirmed(record.slot(), record.revision());
+              .onIngressConfirmed(record.slot(), LegRole.FORWARD_PRIMARY, record.revision());
         }
       }
       cluster.advanceMillis(100);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.model.Gate;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -83,7 +84,12 @@ class GateScenariosTest {
     cluster.await(cluster.resize("r", 5));
     long activeRevision = getRecord().revision();
     failIngress();
-    cluster.replicas.getLast().manager.getInstallListener().onIngressConfirmed(0, activeRevision);
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getInstallListener()
+        .onIngressConfirmed(0, LegRole.FORWARD_PRIMARY, activeRevision);
     assertFalse(cluster.await(cluster.release("r")).orElseThrow().isTrafficStopped());
     assertEquals(FREE, listBookings());
     assertNotNull(getRecord());

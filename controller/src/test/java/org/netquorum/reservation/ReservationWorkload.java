@@ -29,6 +29,7 @@ import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.StateClass;
@@ -162,7 +163,9 @@ final class ReservationWorkload implements Workload {
     for (ReservationRecord record : state.copyRecords().toList()) {
       if (!record.isConfirmed()
           && record.modifiedIndex() <= log.getVisibleIndex(StateClass.RESERVATION)) {
-        manager.getInstallListener().onIngressConfirmed(record.slot(), record.revision());
+        manager
+            .getInstallListener()
+            .onIngressConfirmed(record.slot(), LegRole.FORWARD_PRIMARY, record.revision());
       }
     }
   }

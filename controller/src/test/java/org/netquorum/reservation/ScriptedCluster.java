@@ -27,14 +27,13 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.migration.MigratingStateMachine;
-import org.netquorum.model.Demand;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Gate;
 import org.netquorum.model.GateListener;
+import org.netquorum.model.Leg;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.Admission;
@@ -45,6 +44,7 @@ import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
@@ -240,11 +240,8 @@ final class ScriptedCluster {
     private final PathSearch search = replicas.getFirst().manager.getLeaderPathSearch();
 
     @Override
-    public PathResult findPath(
-        LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
-      return leaderRepairs
-          ? search.findPath(bookings, demand, bandwidthMbps, heldPaths)
-          : new PathResult.StaleView();
+    public PathResult findPath(LinkBookings bookings, PathRequirement path) {
+      return leaderRepairs ? search.findPath(bookings, path) : new PathResult.StaleView();
     }
 
     @Override
@@ -385,12 +382,12 @@ final class ScriptedCluster {
       return;
     }
     for (ReservationRecord record : getState().copyRecords().toList()) {
-      if (!record.isConfirmed()) {
+      for (Leg leg : record.legs()) {
         replicas
             .getLast()
             .manager
             .getInstallListener()
-            .onIngressConfirmed(record.slot(), record.revision());
+            .onIngressConfirmed(record.slot(), leg.role(), record.revision());
       }
     }
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.model.Demand;
+import org.netquorum.model.LegRole;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
@@ -120,7 +121,7 @@ class UnconfirmedReleaseTest {
     cluster.advanceMillis(20);
     assertFalse(reply.isDone());
 
-    origin.getInstallListener().onIngressConfirmed(slot, getRevision());
+    origin.getInstallListener().onIngressConfirmed(slot, LegRole.FORWARD_PRIMARY, getRevision());
     assertRefusedWithoutWaiting(Reason.NO_CAPACITY, reply);
   }
 
@@ -211,7 +212,7 @@ class UnconfirmedReleaseTest {
   }
 
   private void confirmShrink(CompletableFuture<Optional<ReservationView>> reply) {
-    origin.getInstallListener().onIngressConfirmed(slot, getRevision());
+    origin.getInstallListener().onIngressConfirmed(slot, LegRole.FORWARD_PRIMARY, getRevision());
     assertTrue(cluster.await(reply).orElseThrow().installed());
   }
 

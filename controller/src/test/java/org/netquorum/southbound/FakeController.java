@@ -139,7 +139,7 @@ public final class FakeController
             this,
             this,
             this,
-            fixture::retire,
+            (slot, _, revision) -> fixture.retire(slot, revision),
             fixture::setLearnedLimit,
             fixture::renewPath,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),

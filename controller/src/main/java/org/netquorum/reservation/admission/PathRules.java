@@ -45,20 +45,25 @@ final class PathRules {
     if (SwitchShortage.findForRequest(state.getBookings(), demand, bandwidthMbps, null) != null) {
       return Outcome.NO_CAPACITY;
     }
-    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, List.of());
+    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, null);
     int[] links = selectCandidate(request.getCandidatesList(), demand, path);
-    if (links == null || state.awaitsLostLabels(demand.source())) {
+    if (links == null
+        || state.awaitsLostLabels(demand.source())
+        || (path.isBidirectional() && state.awaitsLostLabels(demand.destination()))) {
       return Outcome.CONFLICT;
     }
-    if (StateSize.estimateRecordBytes(
-                request.getIdBytes().size(), demand.match() != null, links.length)
-            + StateSize.estimateOptionBytes(demand.options().toFields().length)
+    if (demand.getDirectionCount()
+            * (StateSize.estimateRecordBytes(
+                    request.getIdBytes().size(), demand.match() != null, links.length)
+                + StateSize.estimateOptionBytes(demand.options().toFields().length))
         > budget.computeFreeBytes(state)) {
       return Outcome.STATE_FULL;
     }
     int bindingLabel = state.findFreeBindingLabel(demand.source());
+    int reverseBindingLabel =
+        path.isBidirectional() ? state.findFreeBindingLabel(demand.destination()) : 0;
     List<NewPath> paths = labeler.labelPaths(budget, demand, links, /* isMove= */ false);
-    if (bindingLabel < 0 || paths == null) {
+    if (bindingLabel < 0 || reverseBindingLabel < 0 || paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
     if (request.getDryRun()) {
@@ -70,7 +75,7 @@ final class PathRules {
             request.getId(),
             demand,
             bindingLabel,
-            /* reverseBindingLabel= */ 0,
+            reverseBindingLabel,
             request.getBandwidthMbps(),
             paths,
             isAwaited);

@@ -2,18 +2,15 @@ package org.netquorum.reservation.admission;
 
 import java.util.List;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 
 /** The searches for proposals that have lost a race, in the leader's view. Thread-safe. */
 public interface PathSearch {
-  /** {@code heldPaths} are the paths that the reservation already books. */
-  PathResult findPath(
-      LinkBookings bookings, Demand demand, long bandwidthMbps, List<PathVersion> heldPaths);
+  PathResult findPath(LinkBookings bookings, PathRequirement path);
 
   /** Returns an empty list if there is no path. */
   List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record);

@@ -105,15 +105,16 @@ final class ProposalDecider {
 
   /** An outdated or repeated confirmation gets no decision. */
   private void decideConfirmations(PendingProposal pending, Revisions confirmations) {
+    LegRole role = LegRole.ALL.get(confirmations.getRole());
     for (int index = 0; index < confirmations.getSlotsCount(); index++) {
       EncodedRecord record = state.viewRecord(confirmations.getSlots(index));
       long revision = confirmations.getRevisions(index);
-      if (record != null && record.canConfirm(revision)) {
+      if (record != null && record.canConfirm(role, revision)) {
         addKeyIfActive(record);
-        log.getWriter().addConfirm(record.getSlot(), LegRole.FORWARD_PRIMARY, revision);
-        long neededMbps = unconfirmedResizes.confirmRevision(record, revision);
-        if (neededMbps > 0 && neededMbps < record.getBookedMbps(record.getLastPath())) {
-          log.getWriter().addLowerBooking(record.getSlot(), LegRole.FORWARD_PRIMARY, neededMbps);
+        log.getWriter().addConfirm(record.getSlot(), role, revision);
+        long neededMbps = unconfirmedResizes.confirmRevision(record, role, revision);
+        if (neededMbps > 0 && neededMbps < record.getBookedMbps(record.getLastPath(role))) {
+          log.getWriter().addLowerBooking(record.getSlot(), role, neededMbps);
         }
         log.endDecision(DecisionCause.SWITCH_REPORT, pending);
       }

@@ -146,9 +146,7 @@ final class RefusalDeferrals {
   private static PathRequirement createRequirement(
       Request request, @Nullable ReservationRecord record) {
     return PathRequirement.ofRequest(
-        getDemand(request, record),
-        request.getBandwidthMbps(),
-        record == null ? List.of() : record.paths());
+        getDemand(request, record), request.getBandwidthMbps(), record);
   }
 
   /** Returns the full links of a refusal that have room for it without the retiring bookings. */
@@ -208,7 +206,7 @@ final class RefusalDeferrals {
     /** Caches {@link #computeLinkScan} for the few links that refusals name. */
     private final Int2LongOpenHashMap scansByLink = new Int2LongOpenHashMap();
 
-    /** A released record holds a slot, and a binding label of its source switch. */
+    /** A released record holds a slot, and a binding label of each ingress switch. */
     private final Int2LongOpenHashMap scansBySource = new Int2LongOpenHashMap();
 
     /** Any of the records can hold table entries and access ports at its source and destination. */
@@ -220,6 +218,9 @@ final class RefusalDeferrals {
       if (record.getPhase() == Phase.RELEASED) {
         slotScan = Math.min(slotScan, firstScan);
         scansBySource.mergeLong(record.getSource(), firstScan, Math::min);
+        if (record.isBidirectional()) {
+          scansBySource.mergeLong(record.getDestination(), firstScan, Math::min);
+        }
       }
       scansByEndpoint.mergeLong(record.getSource(), firstScan, Math::min);
       scansByEndpoint.mergeLong(record.getDestination(), firstScan, Math::min);
@@ -255,7 +256,9 @@ final class RefusalDeferrals {
         return slotScan;
       }
       if (refusal == Outcome.LABELS_EXHAUSTED) {
-        return scansBySource.getOrDefault(request.getDemand().getSource(), NO_RELEASE);
+        return getDemand(request, record).listDirections().stream()
+            .mapToLong(direction -> scansBySource.getOrDefault(direction.source(), NO_RELEASE))
+            .reduce(NO_RELEASE, Math::min);
       }
       SwitchShortage shortage = findShortage(request, record);
       if (shortage != null) {
@@ -266,7 +269,9 @@ final class RefusalDeferrals {
       return findRetiringLinks(request, record)
           .mapToLong(link ->
               bookings.hasFreeTransitRule(link, path)
-                  ? getLinkScan(link)
+                  ? Math.min(
+                      getLinkScan(link),
+                      path.isBidirectional() ? getLinkScan(link ^ 1) : NO_RELEASE)
                   : computeSwitchScan(bookings.getInventory().getTarget(link)))
           .min()
           .orElse(NO_RELEASE);

@@ -1,7 +1,6 @@
 package org.netquorum.reservation.admission;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
@@ -247,7 +246,7 @@ final class RequestRules {
     if (request.hasRefusal()) {
       return pathRules.checkRefusal(
           request.getRefusal(),
-          PathRequirement.ofRequest(demand, request.getBandwidthMbps(), List.of()));
+          PathRequirement.ofRequest(demand, request.getBandwidthMbps(), null));
     }
     return isSuperseded
         ? Outcome.SUPERSEDED
@@ -291,8 +290,7 @@ final class RequestRules {
     long bandwidthMbps = request.getBandwidthMbps();
     return request.hasRefusal()
         ? pathRules.checkRefusal(
-            request.getRefusal(),
-            PathRequirement.ofRequest(record.demand(), bandwidthMbps, record.paths()))
+            request.getRefusal(), PathRequirement.ofRequest(record.demand(), bandwidthMbps, record))
         : pathRules.moveRecord(
             pending.getMemoryBudget(),
             record,
@@ -339,10 +337,7 @@ final class RequestRules {
             .clearRefusal()
             .setDemand(WireValues.encodeDemand(demand));
     return switch (search.findPath(
-        bookings,
-        demand,
-        request.getBandwidthMbps(),
-        record == null ? List.of() : record.paths())) {
+        bookings, PathRequirement.ofRequest(demand, request.getBandwidthMbps(), record))) {
       case PathResult.Found(int[] links) ->
           searched.addCandidates(Route.newBuilder().addAllLinks(IntList.of(links))).build();
       case PathResult.NoCapacity(int[] fullLinks) ->

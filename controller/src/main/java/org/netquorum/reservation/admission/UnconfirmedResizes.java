@@ -1,15 +1,18 @@
 package org.netquorum.reservation.admission;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Leg;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
 
 /**
- * The bandwidths that an ingress switch may still apply, for each record that was resized on its
- * path before its previous revision was confirmed. Only this leader knows them; a confirmation of
- * an older revision frees no bandwidth on the current path.
+ * The bandwidths that an ingress switch may still apply, for each leg that was resized on its path
+ * before its previous revision was confirmed. Only this leader knows them; a confirmation of an
+ * older revision frees no bandwidth on the current path.
  */
 final class UnconfirmedResizes {
   private static final int MAX_PEAK_COUNT = 16;
@@ -24,18 +27,25 @@ final class UnconfirmedResizes {
     }
   }
 
-  private final Int2ObjectOpenHashMap<Series> seriesBySlot = new Int2ObjectOpenHashMap<>();
+  private record LegKey(int slot, LegRole role) {}
+
+  private final Map<LegKey, Series> seriesByLeg = new HashMap<>();
 
   /** {@code record} is the state before the resize that creates {@code revision}. */
   void addResize(ReservationRecord record, long revision, long bandwidthMbps) {
-    if (record.isConfirmed() || record.phase() != ReservationRecord.Phase.ACTIVE) {
-      return;
+    for (Leg leg : record.legs()) {
+      if (leg.isActive() && leg.confirmedRevision() != record.revision()) {
+        addPeak(new LegKey(record.slot(), leg.role()), record, revision, bandwidthMbps);
+      }
     }
-    Series series = seriesBySlot.get(record.slot());
+  }
+
+  private void addPeak(LegKey key, ReservationRecord record, long revision, long bandwidthMbps) {
+    Series series = seriesByLeg.get(key);
     if (series == null || !series.endsAt(record.revision())) {
       series = new Series(record.revision(), new ArrayList<>(2));
       series.peaks().add(new Peak(record.revision(), record.bandwidthMbps()));
-      seriesBySlot.put(record.slot(), series);
+      seriesByLeg.put(key, series);
     }
     List<Peak> peaks = series.peaks();
     peaks.removeIf(peak -> peak.bandwidthMbps() <= bandwidthMbps);
@@ -51,13 +61,14 @@ final class UnconfirmedResizes {
    * Returns an upper bound on the bandwidths of {@code revision} and all later ones, or 0 if it is
    * unknown or {@code revision} is the newest.
    */
-  long confirmRevision(EncodedRecord record, long revision) {
-    Series series = seriesBySlot.get(record.getSlot());
+  long confirmRevision(EncodedRecord record, LegRole role, long revision) {
+    var key = new LegKey(record.getSlot(), role);
+    Series series = seriesByLeg.get(key);
     if (series == null || revision < series.firstRevision()) {
       return 0;
     }
     if (revision == record.getRevision() || !series.endsAt(record.getRevision())) {
-      seriesBySlot.remove(record.getSlot());
+      seriesByLeg.remove(key);
       return 0;
     }
     series.peaks().removeIf(peak -> peak.revision() < revision);

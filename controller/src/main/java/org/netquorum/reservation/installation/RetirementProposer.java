@@ -1,8 +1,11 @@
 package org.netquorum.reservation.installation;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import java.util.EnumMap;
+import java.util.Map;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.LegRole;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
@@ -18,7 +21,10 @@ public final class RetirementProposer implements InstallListener {
   private final ReservationLog log;
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
-  private final Int2LongLinkedOpenHashMap queuedRevisionsBySlot = new Int2LongLinkedOpenHashMap();
+
+  /** By role, and then by slot. */
+  private final Map<LegRole, Int2LongLinkedOpenHashMap> queuedRevisions =
+      new EnumMap<>(LegRole.class);
 
   public RetirementProposer(
       ReservationLog log, ReservationStateMachine state, Scheduler scheduler) {
@@ -28,48 +34,55 @@ public final class RetirementProposer implements InstallListener {
   }
 
   @Override
-  public void onIngressConfirmed(int slot, long revision) {
-    if (isUnconfirmed(slot, revision)) {
-      if (queuedRevisionsBySlot.isEmpty()) {
+  public void onIngressConfirmed(int slot, LegRole role, long revision) {
+    if (isUnconfirmed(slot, role, revision)) {
+      if (queuedRevisions.isEmpty()) {
         scheduler.execute(this::proposeQueued);
       }
-      queuedRevisionsBySlot.mergeLong(slot, revision, Math::max);
+      queuedRevisions
+          .computeIfAbsent(role, _ -> new Int2LongLinkedOpenHashMap())
+          .mergeLong(slot, revision, Math::max);
     }
   }
 
-  private boolean isUnconfirmed(int slot, long revision) {
+  private boolean isUnconfirmed(int slot, LegRole role, long revision) {
     EncodedRecord record = state.getState().viewRecord(slot);
-    return record != null && record.canConfirm(revision);
+    return record != null && record.canConfirm(role, revision);
   }
 
   private void proposeQueued() {
-    while (!queuedRevisionsBySlot.isEmpty()) {
-      Revisions.Builder builder = Revisions.newBuilder();
-      while (!queuedRevisionsBySlot.isEmpty() && builder.getSlotsCount() < MAX_BATCH_SIZE) {
-        builder.addSlots(queuedRevisionsBySlot.firstIntKey());
-        builder.addRevisions(queuedRevisionsBySlot.removeFirstLong());
+    for (LegRole role : LegRole.ALL) {
+      Int2LongLinkedOpenHashMap revisionsBySlot = queuedRevisions.remove(role);
+      while (revisionsBySlot != null && !revisionsBySlot.isEmpty()) {
+        Revisions.Builder builder = Revisions.newBuilder().setRole(role.ordinal());
+        while (!revisionsBySlot.isEmpty() && builder.getSlotsCount() < MAX_BATCH_SIZE) {
+          builder.addSlots(revisionsBySlot.firstIntKey());
+          builder.addRevisions(revisionsBySlot.removeFirstLong());
+        }
+        Revisions batch = builder.build();
+        log.propose(
+            WorkClass.CONFIRMATION,
+            Proposal.newBuilder().setConfirmations(batch),
+            new ProposedBatch(batch));
       }
-      Revisions batch = builder.build();
-      log.propose(
-          WorkClass.CONFIRMATION,
-          Proposal.newBuilder().setConfirmations(batch),
-          new ProposedBatch(batch));
     }
   }
 
   /** Confirmations have no result, so the state shows whether they were applied. */
   private final class ProposedBatch implements ProposalTracker.Proposer {
     private final Revisions batch;
+    private final LegRole role;
     private int appliedCount;
 
     ProposedBatch(Revisions batch) {
       this.batch = batch;
+      role = LegRole.ALL.get(batch.getRole());
     }
 
     @Override
     public boolean isAwaited(long proposalId) {
       while (appliedCount < batch.getSlotsCount()
-          && !isUnconfirmed(batch.getSlots(appliedCount), batch.getRevisions(appliedCount))) {
+          && !isUnconfirmed(batch.getSlots(appliedCount), role, batch.getRevisions(appliedCount))) {
         appliedCount++;
       }
       return appliedCount < batch.getSlotsCount();
@@ -78,7 +91,7 @@ public final class RetirementProposer implements InstallListener {
     @Override
     public void onLost() {
       for (int index = appliedCount; index < batch.getSlotsCount(); index++) {
-        onIngressConfirmed(batch.getSlots(index), batch.getRevisions(index));
+        onIngressConfirmed(batch.getSlots(index), role, batch.getRevisions(index));
       }
       proposeQueued();
     }

@@ -70,9 +70,9 @@ final class RefusalAnalysis {
   }
 
   private @Nullable String findTransitShortage(int[] links, long bandwidthMbps) {
-    PathRequirement path = search.getRequirement();
+    PathRequirement path = getRequirement(bandwidthMbps);
     return Arrays.stream(links)
-        .filter(link -> bookings.hasCapacity(link, bandwidthMbps, path.heldPaths()))
+        .filter(link -> bookings.hasCapacity(link, path))
         .filter(link -> !bookings.hasFreeTransitRule(link, path))
         .mapToObj(link ->
             new SwitchShortage.Table(
@@ -175,7 +175,7 @@ final class RefusalAnalysis {
     for (long refusedMbps = search.bandwidthMbps() + 1; refusedMbps - fittingMbps > 1; ) {
       long testedMbps = (fittingMbps + refusedMbps) / 2;
       if (findEndpointShortage(testedMbps) == null
-          && planner.findBestPath(bookings, demand, testedMbps, search.getHeldPaths())
+          && planner.findBestPath(bookings, getRequirement(testedMbps))
               instanceof PathResult.Found(int[] links)) {
         widest = links;
         fittingMbps = testedMbps;
@@ -194,7 +194,8 @@ final class RefusalAnalysis {
     }
     ErrorDetails.Builder details = ErrorDetails.newBuilder().setMaxBandwidthMbps(fittingMbps);
     IntSet blockingLinks = findBlockingLinks(widest);
-    blockingLinks.forEach(link -> details.addBlockingLinks(encodeLink(link)));
+    blockingLinks.forEach(link ->
+        details.addBlockingLinks(encodeLink(selectFullDirection(link, search.bandwidthMbps()))));
     // The refused search also meets full switches through which no path has the bandwidth.
     String blamedTransit = findWidePath(search.bandwidthMbps()) == null ? null : transitShortage;
     String message = describeMissingCapacity(blamedTransit);
@@ -220,8 +221,7 @@ final class RefusalAnalysis {
       if (cause != null) {
         return describeFurtherCause(cause, message);
       }
-      String avoidedId =
-          planner.findBlockingSwitch(bookings, demand, refusedMbps, search.getHeldPaths());
+      String avoidedId = planner.findBlockingSwitch(bookings, getRequirement(refusedMbps));
       if (avoidedId != null) {
         return avoidedId.equals(blockingSwitchId) && endpointShortage == null
             ? ""
@@ -230,10 +230,23 @@ final class RefusalAnalysis {
     }
     int[] path = widest == null ? findPathAvoiding(IntSet.of()) : widest;
     return Arrays.stream(path == null ? new int[0] : path)
-        .filter(link -> !bookings.hasCapacity(link, refusedMbps, search.getHeldPaths()))
-        .mapToObj(link -> ", limited by " + describeLink(link))
+        .filter(link -> !bookings.hasCapacity(link, getRequirement(refusedMbps)))
+        .mapToObj(link -> ", limited by " + describeLink(selectFullDirection(link, refusedMbps)))
         .findFirst()
         .orElse("");
+  }
+
+  private PathRequirement getRequirement(long bandwidthMbps) {
+    return search.getRequirement().withBandwidth(bandwidthMbps);
+  }
+
+  /** Returns the reverse of the forward {@code link} if only that direction lacks the bandwidth. */
+  private int selectFullDirection(int link, long bandwidthMbps) {
+    PathRequirement path = getRequirement(bandwidthMbps);
+    return bookings.hasCapacity(link, bandwidthMbps, path.heldPaths())
+            && !bookings.hasCapacity(link, path)
+        ? link ^ 1
+        : link;
   }
 
   private static String describeFurtherCause(String cause, String message) {
@@ -242,9 +255,10 @@ final class RefusalAnalysis {
 
   /** Returns a path that may work and has {@code bandwidthMbps}, whatever its tables hold. */
   private int @Nullable [] findWidePath(long bandwidthMbps) {
+    PathRequirement path = getRequirement(bandwidthMbps);
     return findLinks(
         demand.maxDelayMicros(),
-        link -> bookings.hasCapacity(link, bandwidthMbps, search.getHeldPaths()),
+        link -> bookings.hasCapacity(link, path),
         link -> isDrained(link) ? LinkState.DOWN : planner.getOptimisticState(link));
   }
 

@@ -1,11 +1,9 @@
 package org.netquorum.reservation.request;
 
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
@@ -29,12 +27,8 @@ record WriteSearch(
     return bookings.getInventory().getRevision() == inventory.getRevision();
   }
 
-  List<PathVersion> getHeldPaths() {
-    return record == null ? List.of() : record.paths();
-  }
-
   PathRequirement getRequirement() {
-    return PathRequirement.ofRequest(demand, bandwidthMbps, getHeldPaths());
+    return PathRequirement.ofRequest(demand, bandwidthMbps, record);
   }
 
   /** Returns null if the search visits too many switches. */
@@ -57,10 +51,7 @@ record WriteSearch(
   private PathPlanner.@Nullable Plan runSearch(WriteContext context, BooleanSupplier isExhausted) {
     return SearchBudget.runWithinBudget(
         isExhausted,
-        () ->
-            context
-                .planner()
-                .planPath(bookings, demand, bandwidthMbps, getHeldPaths(), this::getContendedMbps));
+        () -> context.planner().planPath(bookings, getRequirement(), this::getContendedMbps));
   }
 
   private long getContendedMbps(int link) {

@@ -16,7 +16,7 @@ public final class AccessPortBookings {
   /** The capacity of a port that the inventory does not list. */
   public static final long NO_CAPACITY_LIMIT = Long.MAX_VALUE;
 
-  /** One direction of a port: inbound for an {@code in_port}, else an {@code egress_port}. */
+  /** One direction of a port: inbound where traffic enters a path, outbound where it leaves. */
   public record PortDirection(int switchIndex, int port, boolean isInbound) {
     public long getCapacityMbps(Inventory inventory) {
       return AccessPortBookings.getCapacityMbps(inventory, switchIndex, port);
@@ -31,12 +31,12 @@ public final class AccessPortBookings {
   private final Long2LongOpenHashMap downMbps = new Long2LongOpenHashMap();
   private final Long2LongOpenHashMap retiringMbps = new Long2LongOpenHashMap();
 
-  /** Returns the sum over the active reservations whose {@code in_port} is {@code port}. */
+  /** Returns the sum over the active reservations whose traffic enters on {@code port}. */
   public long getInboundMbps(int switchIndex, int port) {
     return getActiveMbps(createKey(switchIndex, port, /* isInbound= */ true));
   }
 
-  /** Returns the sum over the active reservations whose {@code egress_port} is {@code port}. */
+  /** Returns the sum over the active reservations whose traffic leaves on {@code port}. */
   public long getOutboundMbps(int switchIndex, int port) {
     return getActiveMbps(createKey(switchIndex, port, /* isInbound= */ false));
   }
@@ -59,11 +59,12 @@ public final class AccessPortBookings {
     return getReservedMbps(direction) + getRetiringMbps(direction);
   }
 
-  /** Returns what the unreleased {@code record} books on one of its ports. */
+  /** Returns what one direction of an unreleased record books on one of its ports. */
   static long getHeldMbps(ReservationRecord record, PortDirection direction, Inventory inventory) {
     return record.paths().stream()
         .filter(path ->
             direction.isInbound()
+                || path.links().length == 0
                 || inventory.getTarget(path.links()[path.links().length - 1])
                     == direction.switchIndex())
         .mapToLong(path -> path.bookedMbps())
@@ -87,14 +88,20 @@ public final class AccessPortBookings {
 
   private void addRecord(Inventory inventory, @Nullable EncodedRecord record, int sign) {
     if (record != null && record.hasMatch()) {
-      addBooking(inventory, record, /* isInbound= */ true, sign);
-      addBooking(inventory, record, /* isInbound= */ false, sign);
+      addBooking(inventory, record, /* isReverse= */ false, /* isInbound= */ true, sign);
+      addBooking(inventory, record, /* isReverse= */ false, /* isInbound= */ false, sign);
+      if (record.isBidirectional()) {
+        addBooking(inventory, record, /* isReverse= */ true, /* isInbound= */ true, sign);
+        addBooking(inventory, record, /* isReverse= */ true, /* isInbound= */ false, sign);
+      }
     }
   }
 
-  private void addBooking(Inventory inventory, EncodedRecord record, boolean isInbound, int sign) {
-    int switchIndex = isInbound ? record.getSource() : record.getDestination();
-    int port = isInbound ? record.getInPort() : record.getEgressPort();
+  private void addBooking(
+      Inventory inventory, EncodedRecord record, boolean isReverse, boolean isInbound, int sign) {
+    boolean isAtSource = isInbound != isReverse;
+    int switchIndex = isAtSource ? record.getSource() : record.getDestination();
+    int port = isAtSource ? record.getInPort() : record.getEgressPort();
     if (port == 0) {
       return;
     }
@@ -104,9 +111,11 @@ public final class AccessPortBookings {
         path < record.getLength();
         path = record.getNextPath(path)) {
       // A truncated path delivers nothing to the egress port.
-      if (isInbound
-          || inventory.getTarget(record.getLink(path, record.getHopCount(path) - 1))
-              == switchIndex) {
+      int hopCount = record.getHopCount(path);
+      if (record.getPathRole(path).isReverse() == isReverse
+          && (isInbound
+              || hopCount == 0
+              || inventory.getTarget(record.getLink(path, hopCount - 1)) == switchIndex)) {
         bookedMbps = Math.max(bookedMbps, record.getBookedMbps(path));
       }
     }

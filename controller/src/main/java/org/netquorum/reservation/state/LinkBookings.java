@@ -123,6 +123,20 @@ public final class LinkBookings {
     return true;
   }
 
+  /** Returns whether the forward {@code link} has the bandwidth in each direction of the path. */
+  public boolean hasCapacity(int link, PathRequirement path) {
+    return hasCapacity(link, path, 0, 0);
+  }
+
+  /** Like {@link #hasCapacity(int, PathRequirement)}, with extra bandwidth per direction. */
+  public boolean hasCapacity(
+      int link, PathRequirement path, long extraMbps, long reverseExtraMbps) {
+    return hasCapacity(link, path.bandwidthMbps() + extraMbps, path.heldPaths())
+        && (!path.isBidirectional()
+            || hasCapacity(
+                link ^ 1, path.bandwidthMbps() + reverseExtraMbps, path.heldReversePaths()));
+  }
+
   /** Returns whether the path can cross none of {@code links}, even after all confirmations. */
   public boolean areAllFull(int[] links, PathRequirement path) {
     for (int link : links) {
@@ -138,19 +152,27 @@ public final class LinkBookings {
    * them.
    */
   public boolean fitsAfterConfirmations(int link, PathRequirement path) {
-    long retiringMbps = getBookedMbps(link) - getReservedMbps(link);
+    long retiringMbps = getRetiringMbps(link);
+    long reverseRetiringMbps = path.isBidirectional() ? getRetiringMbps(link ^ 1) : 0;
     int freeCount = countFreeTransitRules(link, path);
     int retiringCount =
         freeCount > 0 ? 0 : tables.getRetiringCount(inventory.getTarget(link), TableKind.RULES);
-    return retiringMbps + retiringCount > 0
+    return retiringMbps + reverseRetiringMbps + retiringCount > 0
         && freeCount + retiringCount > 0
-        && hasCapacity(link, path.bandwidthMbps() - retiringMbps, path.heldPaths());
+        && hasCapacity(link, path, -retiringMbps, -reverseRetiringMbps);
   }
 
-  /** Returns whether the link has the capacity and a label for the path, and its target a rule. */
+  private long getRetiringMbps(int link) {
+    return getBookedMbps(link) - getReservedMbps(link);
+  }
+
+  /**
+   * Returns whether the link has the capacity and a label, and its target a rule, per direction.
+   */
   public boolean canAddPath(int link, PathRequirement path) {
     return hasFreeLabel(link)
-        && hasCapacity(link, path.bandwidthMbps(), path.heldPaths())
+        && (!path.isBidirectional() || hasFreeLabel(link ^ 1))
+        && hasCapacity(link, path)
         && hasFreeTransitRule(link, path);
   }
 
@@ -159,10 +181,12 @@ public final class LinkBookings {
     return countFreeTransitRules(link, path) > 0;
   }
 
+  /** Omits the rule that the reverse direction takes. */
   private int countFreeTransitRules(int link, PathRequirement path) {
-    return !tables.mayHaveLimits() || inventory.getTarget(link) == path.destination()
+    return !tables.mayHaveLimits() || inventory.getTarget(link) == path.demand().destination()
         ? TableKind.NO_LIMIT
-        : tables.getFreeCount(inventory.getTarget(link), TableKind.RULES, path.mayUseHeadroom());
+        : tables.getFreeCount(inventory.getTarget(link), TableKind.RULES, path.mayUseHeadroom())
+            - (path.isBidirectional() ? 1 : 0);
   }
 
   /** Returns the number of paths on the link that are not retired. */
@@ -181,13 +205,17 @@ public final class LinkBookings {
         return true;
       }
     }
-    return isOverbooked(inventory.getSource(links[0]));
+    return links.length > 0 && isOverbooked(inventory.getSource(links[0]));
   }
 
-  /** Returns whether {@code record} has a current path that can carry {@code bandwidthMbps}. */
+  /** Returns whether each direction has a current path that can carry {@code bandwidthMbps}. */
   public boolean fitsCurrentPath(ReservationRecord record, long bandwidthMbps) {
     PathVersion current = record.getCurrentPath();
-    return current != null && hasCapacity(current.links(), bandwidthMbps, record.paths());
+    List<PathVersion> reversePaths = record.getReversePaths();
+    return current != null
+        && hasCapacity(current.links(), bandwidthMbps, record.paths())
+        && (reversePaths.isEmpty()
+            || hasCapacity(reversePaths.getLast().links(), bandwidthMbps, reversePaths));
   }
 
   /** Replaces the bookings of {@code before} by those of {@code after}, and asserts P2. */

@@ -1,27 +1,52 @@
 package org.netquorum.reservation.state;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 
 /**
- * What a new path needs of each link and transit switch. {@link SwitchShortage} covers its ends.
+ * What a new path needs of each link and transit switch, in all directions of {@code demand}.
+ * {@link SwitchShortage} covers its ends.
  *
- * @param heldPaths the paths that its reservation already books
+ * @param heldPaths the forward paths that its reservation already books
  * @param mayUseHeadroom whether it may take the table entries that are kept for moves
  */
 public record PathRequirement(
-    int destination, long bandwidthMbps, List<PathVersion> heldPaths, boolean mayUseHeadroom) {
-  /** Returns the requirement of a reserve or resize, which is a move if it replaces a path. */
+    Demand demand,
+    long bandwidthMbps,
+    List<PathVersion> heldPaths,
+    List<PathVersion> heldReversePaths,
+    boolean mayUseHeadroom) {
+  /**
+   * Returns the requirement of a reserve or resize, which is a move if it replaces a path.
+   *
+   * @param record null in a reserve
+   */
   public static PathRequirement ofRequest(
-      Demand demand, long bandwidthMbps, List<PathVersion> heldPaths) {
+      Demand demand, long bandwidthMbps, @Nullable ReservationRecord record) {
+    List<PathVersion> paths = record == null ? List.of() : record.paths();
+    List<PathVersion> reversePaths = record == null ? List.of() : record.getReversePaths();
     return new PathRequirement(
-        demand.destination(), bandwidthMbps, heldPaths, !heldPaths.isEmpty());
+        demand, bandwidthMbps, paths, reversePaths, !paths.isEmpty() || !reversePaths.isEmpty());
   }
 
   public static PathRequirement ofMove(ReservationRecord record, long bandwidthMbps) {
     return new PathRequirement(
-        record.demand().destination(), bandwidthMbps, record.paths(), /* mayUseHeadroom= */ true);
+        record.demand(),
+        bandwidthMbps,
+        record.paths(),
+        record.getReversePaths(),
+        /* mayUseHeadroom= */ true);
+  }
+
+  public PathRequirement withBandwidth(long newBandwidthMbps) {
+    return new PathRequirement(
+        demand, newBandwidthMbps, heldPaths, heldReversePaths, mayUseHeadroom);
+  }
+
+  public boolean isBidirectional() {
+    return demand.options().bidirectional();
   }
 }

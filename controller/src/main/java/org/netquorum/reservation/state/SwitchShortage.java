@@ -1,14 +1,10 @@
 package org.netquorum.reservation.state;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
 
 /** A resource of one switch that cannot take a further booking. */
@@ -92,69 +88,16 @@ public sealed interface SwitchShortage {
         || Integer.compareUnsigned(demand.destination(), switchCount) >= 0) {
       return null;
     }
-    List<SwitchShortage> shortages = new ArrayList<>(0);
-    TrafficMatch match = demand.match();
-    if (match != null) {
-      var inbound = new PortDirection(demand.source(), match.inPort(), /* isInbound= */ true);
-      var outbound =
-          new PortDirection(demand.destination(), match.egressPort(), /* isInbound= */ false);
-      checkPort(bookings, inbound, bandwidthMbps, record, shortages);
-      checkPort(bookings, outbound, bandwidthMbps, record, shortages);
-    }
+    // Both ends may be one switch, and even one port.
+    var needs = new EndpointNeeds(bookings, bandwidthMbps);
     if (record == null) {
-      checkTable(bookings, demand.source(), TableKind.RULES, /* isMove= */ false, shortages);
-      checkTable(bookings, demand.source(), TableKind.METERS, /* isMove= */ false, shortages);
-      checkTable(bookings, demand.destination(), TableKind.RULES, /* isMove= */ false, shortages);
-    } else if (addsPath) {
-      Inventory inventory = bookings.getInventory();
-      if (record.paths().size() == 1) {
-        checkTable(bookings, demand.source(), TableKind.METERS, /* isMove= */ true, shortages);
-      }
-      if (!record.legs().getFirst().sharesEgress()
-          && record.paths().stream()
-              .mapToInt(path -> inventory.getTarget(path.links()[path.links().length - 1]))
-              .anyMatch(lastSwitch -> lastSwitch == demand.destination())) {
-        checkTable(bookings, demand.destination(), TableKind.RULES, /* isMove= */ true, shortages);
-      }
+      demand.listDirections().forEach(needs::addNewDirection);
+    } else {
+      record.listDirections().forEach(direction -> needs.addDirection(direction, addsPath));
     }
-    return shortages.stream()
+
+    return needs.listShortages(/* isMove= */ record != null).stream()
         .min(Comparator.comparing(SwitchShortage::endsWithConfirmations))
         .orElse(null);
-  }
-
-  private static void checkTable(
-      LinkBookings bookings,
-      int switchIndex,
-      TableKind kind,
-      boolean isMove,
-      List<SwitchShortage> shortages) {
-    int freeCount = bookings.getTables().getFreeCount(switchIndex, kind, isMove);
-    if (freeCount <= 0) {
-      int retiringCount = bookings.getTables().getRetiringCount(switchIndex, kind);
-      shortages.add(new Table(switchIndex, kind, freeCount + retiringCount > 0));
-    }
-  }
-
-  private static void checkPort(
-      LinkBookings bookings,
-      PortDirection direction,
-      long bandwidthMbps,
-      @Nullable ReservationRecord record,
-      List<SwitchShortage> shortages) {
-    long capacityMbps = direction.getCapacityMbps(bookings.getInventory());
-    if (capacityMbps == AccessPortBookings.NO_CAPACITY_LIMIT) {
-      return;
-    }
-    AccessPortBookings ports = bookings.getAccessPorts();
-    long heldMbps =
-        record == null
-            ? 0
-            : AccessPortBookings.getHeldMbps(record, direction, bookings.getInventory());
-    long availableMbps = capacityMbps - ports.getBookedMbps(direction) + heldMbps;
-    if (bandwidthMbps > Math.max(heldMbps, availableMbps)) {
-      long otherMbps =
-          ports.getReservedMbps(direction) - (record == null ? 0 : record.bandwidthMbps());
-      shortages.add(new AccessPort(direction, otherMbps + bandwidthMbps <= capacityMbps));
-    }
   }
 }

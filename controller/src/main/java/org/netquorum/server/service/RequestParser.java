@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Match;
+import org.netquorum.api.Payload;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
@@ -39,6 +40,11 @@ final class RequestParser {
   private RequestParser() {}
 
   static WriteRequest parseReserve(ReserveRequest request) {
+    refuseUnsupported("bidirectional", request.getBidirectional());
+    refuseUnsupported("payload ETHERNET", request.getPayloadValue() > Payload.IPV4_VALUE);
+    refuseUnsupported("match.egress_vlan", request.getMatch().hasEgressVlan());
+    refuseUnsupported("priority", request.hasPriority());
+    refuseUnsupported("exclude", request.hasExclude());
     Arguments.checkName("source", request.getSource());
     Arguments.checkName("destination", request.getDestination());
     if (request.getSource().equals(request.getDestination())) {
@@ -69,6 +75,10 @@ final class RequestParser {
   }
 
   static WriteRequest parseResize(ResizeRequest request) {
+    refuseUnsupported("max_delay_us", request.hasMaxDelayUs());
+    refuseUnsupported("description", request.hasDescription());
+    refuseUnsupported("priority", request.hasPriority());
+    refuseUnsupported("exclude", request.hasExclude());
     return createWrite(
         Request.Kind.RESIZE,
         request.getId(),
@@ -128,6 +138,12 @@ final class RequestParser {
           "page_token \"" + token + "\" is not the next_page_token of a reply");
     }
     return token.isEmpty() ? 0 : Integer.parseInt(token);
+  }
+
+  private static void refuseUnsupported(String field, boolean isSet) {
+    if (isSet) {
+      throw Arguments.createError(field + " is not supported in this request");
+    }
   }
 
   private static String parseDescription(ReserveRequest request) {

@@ -190,7 +190,10 @@ final class IngressEntry extends RuleEntry {
         table
             .getRevalidations()
             .runAfterChange(
-                changeNumber, () -> listener.onIngressConfirmed(record.slot(), record.revision()));
+                changeNumber,
+                () ->
+                    listener.onIngressConfirmed(
+                        record.slot(), record.getRole(), record.revision()));
       }
     }
     if (state.overlaps().hasRefusedNarrower() || state.hops() == HopStatus.OVERDUE) {
