@@ -78,6 +78,11 @@ public interface ReservationTable {
     return PortGates.NONE;
   }
 
+  /** Returns whether the switch has more rules booked than its limit. Any thread. */
+  default boolean isOverbooked(int switchIndex) {
+    return false;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

@@ -109,6 +109,7 @@ public final class Southbound {
                 toStateThread.execute(
                     () -> installListener.onIngressConfirmed(slot, role, revision)),
             reservations::getLearnedLimit,
+            reservations::isOverbooked,
             (switchIndex, kind, limit) ->
                 toStateThread.execute(
                     () -> tableLimitListener.onTableLimitLearned(switchIndex, kind, limit)),

@@ -39,6 +39,7 @@ public record SwitchContext(
     Supplier<FlowCacheLag> clusterFlowCacheLag,
     InstallListener installListener,
     LearnedLimits learnedLimits,
+    IntPredicate isOverbooked,
     TableLimitListener tableLimitListener,
     MissingRuleListener missingRuleListener,
     LostRuleReporter lostRules,

@@ -87,12 +87,23 @@ public final class ControllerSimulation {
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     bookedForwarding = new BookedForwarding(deployment);
+    if (seed % 3 == 0) {
+      reduceLinkMtus();
+    }
     if (traceOutput == null) {
       trace = _ -> {};
     } else {
       TracePrinter printer = new TracePrinter(deployment, traceOutput);
       deployment.addObserver(printer);
       trace = printer::printEvent;
+    }
+  }
+
+  /** Leaves every third link room for one label only, so that paths of both forms occur. */
+  private void reduceLinkMtus() {
+    DataPlane dataPlane = deployment.getDataPlane();
+    for (int link = 0; link < dataPlane.getLinkCount(); link += 3) {
+      dataPlane.getCabling().setMtu(dataPlane.getSourcePort(2 * link), 1504);
     }
   }
 

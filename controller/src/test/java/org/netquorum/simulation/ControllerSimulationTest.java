@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.reservation.state.RequestLimits;
+import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -62,29 +63,36 @@ class ControllerSimulationTest {
   @Test
   void reusedLabelsBreakNoPromise() {
     long reuseCount = 0;
+    long sharedReuseCount = 0;
     for (long seed : new long[] {1, 2, 3, 4, 17, 18}) {
       LabelReuseCounter counter = new LabelReuseCounter();
       assertDoesNotThrow(
           () -> ControllerSimulation.runSeedWithLabelCount(seed, /* linkLabelCount= */ 8, counter),
           "seed " + seed);
       reuseCount += counter.reuseCount;
+      sharedReuseCount += counter.sharedReuseCount;
     }
-    assertTrue(reuseCount > 0, "no label was reused");
+    assertTrue(reuseCount > 0, "no per-hop label was reused");
+    assertTrue(sharedReuseCount > 0, "no shared label was reused");
   }
 
-  /** Counts the hop rules whose port and label another reservation has had. */
+  /** Counts the hop rules whose match another reservation or allocation has had. */
   private static final class LabelReuseCounter implements DeploymentObserver {
     private final Map<Map.Entry<Integer, FlowMatch>, Long> cookiesByHop = new HashMap<>();
     int reuseCount;
+    int sharedReuseCount;
 
     @Override
     public void onCommandExecuted(
         int switchIndex, int controllerId, Role role, ControllerMessage.Command command) {
       if (command instanceof ControllerMessage.AddRule(FlowRule rule)
           && rule.match().label() != 0
-          && rule.match().inPort() != 0) {
+          && (rule.match().inPort() != 0 || SwitchTables.isSharedKey(rule.getKey()))) {
         Long previousCookie = cookiesByHop.put(Map.entry(switchIndex, rule.match()), rule.cookie());
-        reuseCount += previousCookie != null && previousCookie != rule.cookie() ? 1 : 0;
+        if (previousCookie != null && previousCookie != rule.cookie()) {
+          reuseCount += rule.match().inPort() != 0 ? 1 : 0;
+          sharedReuseCount += rule.match().inPort() == 0 ? 1 : 0;
+        }
       }
     }
   }

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -217,7 +219,7 @@ public final class DataPlane {
             .filter(rule ->
                 !directionsByPort.containsKey(
                         new PortId(source.getIndex(), (int) rule.match.getValue(Field.IN_PORT)))
-                    && !SwitchTables.isStaticRule(tables.decodeRule(rule)))
+                    && isReservationRule(tables.decodeRule(rule)))
             .map(rule -> followPacket(source.getIndex(), tables.model.traceRule(rule, lookup)))
             .toList();
   }
@@ -284,7 +286,14 @@ public final class DataPlane {
     Forwarding forwarding = ingress;
     Forwarding.Output output = null;
     PacketTrace.Result result = null;
+    Set<PacketTrace.RuleLocation> pathRules = new LinkedHashSet<>();
     while (result == null) {
+      for (var modelRule : forwarding.rules()) {
+        FlowRule rule = getSwitch(switchIndex).getTables().decodeRule(modelRule);
+        if (!SwitchTables.isStaticRule(rule)) {
+          pathRules.add(new PacketTrace.RuleLocation(switchIndex, rule.getKey()));
+        }
+      }
       output = forwarding.outputs().isEmpty() ? null : forwarding.outputs().getFirst();
       PortId sender = output == null ? null : new PortId(switchIndex, output.port());
       Integer direction = directionsByPort.get(sender);
@@ -322,7 +331,8 @@ public final class DataPlane {
         ingressRule == null ? 0 : rateKbps,
         directions,
         switchIndex,
-        output == null ? 0 : output.port());
+        output == null ? 0 : output.port(),
+        pathRules);
   }
 
   private boolean isGated(int switchIndex, Forwarding forwarding) {
@@ -334,8 +344,12 @@ public final class DataPlane {
   private FlowRule findReservationRule(int switchIndex, Forwarding forwarding) {
     return forwarding.rules().stream()
         .map(getSwitch(switchIndex).getTables()::decodeRule)
-        .filter(rule -> !SwitchTables.isStaticRule(rule))
+        .filter(DataPlane::isReservationRule)
         .findFirst()
         .orElse(null);
+  }
+
+  private static boolean isReservationRule(FlowRule rule) {
+    return !SwitchTables.isStaticRule(rule) && !SwitchTables.isSharedKey(rule.getKey());
   }
 }

@@ -24,6 +24,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.model.SentinelBudget;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TestRules;
 
 /**
  * Whole controllers on small flow tables, in virtual time. Paths from a to b cross x, whose links
@@ -36,6 +37,9 @@ class FullTableRecoveryTest {
 
   private SimulatedDeployment deployment;
   private final List<String> ids = new ArrayList<>();
+
+  /** Paths with segments share their rules, so they fill no transit or egress table. */
+  private boolean allowsSegments;
 
   /** Each switch of {@code limitedIds} holds {@code MAX_RULE_COUNT} rules. */
   private void startCluster(boolean isDeclared, String... limitedIds) {
@@ -64,6 +68,10 @@ class FullTableRecoveryTest {
     deployment.loadInventory();
     for (String id : limitedIds) {
       getSwitch(id).getTables().model.setMaxRuleCount(MAX_RULE_COUNT);
+    }
+    for (int link = 0; !allowsSegments && link < topology.getLinksCount(); link++) {
+      DataPlane dataPlane = deployment.getDataPlane();
+      dataPlane.getCabling().setMtu(dataPlane.getSourcePort(2 * link), 1504);
     }
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
       simulatedSwitch.setControllers(List.of(1, 2, 3));
@@ -165,22 +173,51 @@ class FullTableRecoveryTest {
     assertTrue(tables.listAllRules().stream().anyMatch(Pipeline::isMplsDropRule));
   }
 
+  /** Restarts the controllers on a full table with the one static rule of release 0.3.0. */
+  private void upgradeWithFullTable(String id) {
+    deployment.getHosts().forEach(ControllerHost::killProcess);
+    var tables = getSwitch(id).getTables();
+    tables.listAllRules().stream()
+        .filter(SwitchTables::isStaticRule)
+        .forEach(rule -> tables.loseRule(rule.getKey()));
+    tables.putRule(Pipeline.createMplsDropRule(39_999));
+    shrinkTable(id, 0);
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(5_000);
+    deployment.getDataPlane().getSwitches().forEach(SimulatedSwitch::dialControllers);
+    deployment.getEvents().runFor(20_000);
+  }
+
+  /** OUTAGE-80. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void staticRulesLeaveTheFreedEntriesOfADestinationToItsRestorations(
+      boolean raisesLimitWhileDown) {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(7);
+    upgradeWithFullTable("b");
+    DataPlane dataPlane = deployment.getDataPlane();
+    dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, true);
+    deployment.getEvents().runFor(15_000);
+    if (!raisesLimitWhileDown) {
+      dataPlane.setLinkCut(FIRST_LINK_OF_Y, false);
+      deployment.getEvents().runFor(10_000);
+      assertAllDeliverThroughY();
+    }
+    shrinkTable("b", 100);
+    deployment.getEvents().runFor(15_000);
+    assertTrue(
+        getSwitch("b").getTables().listAllRules().contains(TestRules.PIPELINE.createHandoffRule()));
+  }
+
   /** OUTAGE-80: the source holds what release 0.3.0 wrote, and has no further entry. */
   @Test
   void sourceWithoutEntriesForItsStaticRulesIsRestoredAndKeepsDroppingUnknownLabels() {
     startCluster(/* isDeclared= */ false);
     reservePaths(4);
-    deployment.getHosts().forEach(ControllerHost::killProcess);
     var tables = getSwitch("a").getTables();
-    tables.listAllRules().stream()
-        .filter(SwitchTables::isStaticRule)
-        .forEach(rule -> tables.loseRule(rule.getKey()));
-    tables.putRule(Pipeline.createMplsDropRule(39_999));
-    shrinkTable("a", 0);
-    deployment.getHosts().forEach(ControllerHost::startProcess);
-    deployment.getEvents().runFor(5_000);
-    deployment.getDataPlane().getSwitches().forEach(SimulatedSwitch::dialControllers);
-    deployment.getEvents().runFor(20_000);
+    upgradeWithFullTable("a");
 
     DataPlane dataPlane = deployment.getDataPlane();
     dataPlane.setLinkCut(FIRST_LINK_OF_X, true);

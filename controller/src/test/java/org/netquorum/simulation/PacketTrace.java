@@ -1,6 +1,8 @@
 package org.netquorum.simulation;
 
 import java.util.List;
+import java.util.Set;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 
 /**
@@ -11,6 +13,7 @@ import org.netquorum.southbound.openflow.FlowRule;
  * @param directions the links that the packet crosses; see {@link DataPlane}
  * @param lastSwitch the index of the switch at which the route ends
  * @param egressPort the port on which a delivered packet leaves
+ * @param pathRules the rules that the packet matches, without the static ones
  */
 public record PacketTrace(
     Result result,
@@ -18,7 +21,11 @@ public record PacketTrace(
     long rateKbps,
     List<Integer> directions,
     int lastSwitch,
-    int egressPort) {
+    int egressPort,
+    Set<RuleLocation> pathRules) {
+  /** A table entry of one switch. */
+  public record RuleLocation(int switchIndex, FlowKey key) {}
+
   /** Omits a gated link, which carries nothing that is delivered. */
   public List<Integer> listPassedDirections() {
     return result == Result.GATED ? directions.subList(0, directions.size() - 1) : directions;

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,8 +25,7 @@ class SharedSegmentTest {
   private final FakeSwitch transit = fixture.getSwitch(1);
   private final FakeSwitch egress = fixture.getSwitch(2);
 
-  @BeforeEach
-  void useOneSegment() {
+  SharedSegmentTest() {
     fixture.splitHopSelector = _ -> 0;
   }
 

@@ -73,6 +73,14 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public boolean isOverbooked(int switchIndex) {
+    return getBookings()
+            .getTables()
+            .getFreeCount(switchIndex, TableKind.RULES, /* mayUseHeadroom= */ true)
+        < 0;
+  }
+
+  @Override
   public boolean awaitsLostLabels(int switchIndex) {
     return state.awaitsLostLabels(switchIndex);
   }

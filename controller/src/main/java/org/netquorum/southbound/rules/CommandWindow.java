@@ -4,13 +4,27 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The limit on the unanswered commands of one connection. It adapts so that the switch answers well
- * within the age bound of the view, also if it changes rules slowly.
+ * within the age bound of the view, also if it changes rules slowly. A new reservation needs five
+ * round trips in sequence, so the queue in the switch is kept as short as a busy switch allows.
  */
 final class CommandWindow {
   private static final int MIN_SIZE = 16;
-  private static final int INITIAL_SIZE = 256;
+  private static final int INITIAL_SIZE = 128;
   private static final int MAX_SIZE = 8192;
-  private static final long GROW_BELOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The window grows below the first queueing delay, and is trimmed above the second. */
+  private static final long GROW_BELOW_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
+
+  private static final long TRIM_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
+
+  /**
+   * A busy controller delays replies too, and a smaller window would then leave the switch idle.
+   */
+  private static final int MIN_TRIMMED_SIZE = 128;
+
+  /** The switch executes the other batches while the reply to one is in transit. */
+  private static final int BATCHES_PER_WINDOW = 4;
+
   private static final long SHRINK_ABOVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Below the timeouts of a barrier and of a probe, which may be queued behind the commands. */
@@ -27,6 +41,13 @@ final class CommandWindow {
    */
   private int measuredCapacity = MIN_MEASURED_CAPACITY;
 
+  /** The lowest latency of a batch, which approximates the round-trip time. */
+  private long minLatencyNanos = Long.MAX_VALUE;
+
+  int getMaxBatchSize() {
+    return Math.max(MIN_SIZE, getSize() / BATCHES_PER_WINDOW);
+  }
+
   int getSize() {
     return Math.min(size, measuredCapacity);
   }
@@ -40,10 +61,16 @@ final class CommandWindow {
             MAX_SIZE);
     measuredCapacity =
         latencyNanos > MAX_LATENCY_NANOS ? capacity : Math.max(measuredCapacity, capacity);
+    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
+    long queueingNanos = latencyNanos - minLatencyNanos;
     if (latencyNanos > SHRINK_ABOVE_NANOS) {
       size = Math.max(MIN_SIZE, size - Math.ceilDiv(commandCount, 2));
-    } else if (latencyNanos < GROW_BELOW_NANOS && hadBacklog) {
+    } else if (queueingNanos > TRIM_ABOVE_NANOS && size > MIN_TRIMMED_SIZE) {
+      size = Math.max(MIN_TRIMMED_SIZE, size - Math.ceilDiv(commandCount, 4));
+    } else if (hadBacklog && queueingNanos < GROW_BELOW_NANOS) {
       size = Math.min(MAX_SIZE, size + commandCount);
+    } else if (hadBacklog && size < MIN_TRIMMED_SIZE && latencyNanos < SHRINK_ABOVE_NANOS / 2) {
+      size = Math.min(MIN_TRIMMED_SIZE, size + commandCount);
     }
   }
 }

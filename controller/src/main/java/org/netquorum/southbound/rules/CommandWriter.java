@@ -110,6 +110,9 @@ public final class CommandWriter {
 
   /** Adds the command of {@code change} to the open batch. */
   void send(TableEntry entry, TableChange change, boolean isAwaited) {
+    if (openBatch.size() >= window.getMaxBatchSize()) {
+      endBatch(/* hasBacklog= */ true);
+    }
     SentCommand sent = new SentCommand(entry, change, isAwaited);
     sent.isInspection = MeterInspector.getChangedMeterId(change.command()) != 0;
     addToBatch(sent);

@@ -121,7 +121,8 @@ public final class EarlyRuleFeed implements ReplicatedLog.Listener {
           new Subscription(
               owners.getOwner(inventory.getSource(path.links()[0])).controllerId(),
               decision,
-              EntryPriority.NEW);
+              EntryPriority.NEW,
+              /* isRequested= */ isCreation);
       owned.forEachRuleId(
           inventory,
           path,

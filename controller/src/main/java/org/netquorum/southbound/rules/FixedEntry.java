@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /**
  * A rule that belongs to no reservation, and whose desired state is set from outside. A listed rule
@@ -46,6 +47,20 @@ class FixedEntry extends RuleEntry {
   @Override
   EntryPriority getPriority() {
     return EntryPriority.STATIC;
+  }
+
+  /**
+   * The free entries of an overbooked switch belong to reservations that await their restoration.
+   * That needs no static rule but the MPLS drop rule and the gates.
+   */
+  @Override
+  boolean isWithheld() {
+    FlowRule rule = desired.rule();
+    return wasTableFull
+        && rule != null
+        && !Pipeline.isMplsDropRule(rule)
+        && !GateRules.isGateKey(key)
+        && table.isOverbooked();
   }
 
   @Override

@@ -127,6 +127,10 @@ final class HopEntry extends RuleEntry {
         && confirmedPosition.hasReached(decision);
   }
 
+  boolean hasSubscribers() {
+    return subscriberIds != null;
+  }
+
   /** Sends {@code controllerId} one confirmation, now or when the switch holds the rule. */
   void subscribe(int controllerId) {
     HopRule target = getTarget();
@@ -160,6 +164,7 @@ final class HopEntry extends RuleEntry {
     if (subscriberIds != null && awaitStaticRules(target)) {
       subscriberIds.stream().forEach(controllerId -> sendConfirmation(controllerId, target));
       subscriberIds = null;
+      isRequested = false;
     }
     return null;
   }

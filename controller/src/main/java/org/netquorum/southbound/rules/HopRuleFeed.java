@@ -105,7 +105,8 @@ final class HopRuleFeed {
         new Subscription(
             owners.getOwner(after.getIngress(after.getPathRole(path))).controllerId(),
             new DecisionPosition(log.getAppliedTerm(), decoded.revision()),
-            priority);
+            priority,
+            after.getAwaitedRevision() != 0 || after.getConfirmedRevision() == 0);
     selection.forEachRuleId(
         inventory,
         decoded,

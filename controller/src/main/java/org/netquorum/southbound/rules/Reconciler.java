@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.netquorum.southbound.session.Takeover;
  *   <li>An addition to a full table waits for the deletion of unused entries, which then skip their
  *       grace period. Freed entries go to the highest priority.
  *   <li>Otherwise additions precede deletions, and retries take what both leave.
+ *   <li>The entries of clients' writes and those of background moves take turns.
  * </ul>
  */
 public final class Reconciler {
@@ -29,14 +31,17 @@ public final class Reconciler {
   private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * Deletions get a quarter of a contended window, which favors a burst of new rules. Once the
-   * oldest is this long overdue they get half, which bounds their backlog: each other command
-   * causes at most one deletion.
+   * Deletions get only what additions leave of the window, which favors a burst of restorations.
+   * Once the oldest is this long overdue they get half, which bounds their backlog: each other
+   * command causes at most one deletion.
    */
-  private static final long DELETION_OVERDUE_NANOS = 5 * GRACE_PERIOD_NANOS;
+  private static final long DELETION_OVERDUE_NANOS = 3 * GRACE_PERIOD_NANOS;
 
-  /** Retries get this fraction of the free window, so they delay a new command only briefly. */
-  private static final int RETRY_DIVISOR = 4;
+  /**
+   * Retries, and deletions that are not overdue, fill at most this fraction of the window, so they
+   * delay a new command only briefly.
+   */
+  private static final int BACKGROUND_DIVISOR = 4;
 
   private final Scheduler scheduler;
   private final OwnedSwitch owned;
@@ -47,12 +52,16 @@ public final class Reconciler {
   private final RefusalTracker refusals;
   private final BacklogDetector backlogDetector;
   private final EntryQueue queued = new EntryQueue();
+
+  /** The queued entries of clients' writes. An entry may be in both queues. */
+  private final ArrayDeque<TableEntry> requested = new ArrayDeque<>(0);
+
   private final Runnable flushTask = this::flush;
 
   /** The lowest priority that may send. It advances whenever nothing is in flight. */
   private EntryPriority phase = EntryPriority.STATIC;
 
-  /** The remainder of the deletions' share in quarters of a command, for the next batch. */
+  /** The remainder of the deletions' share in halves of a command, for the next batch. */
   private int deletionCredit;
 
   /** Unless this is set, due deletions wait for the next batch or probe, which saves a write. */
@@ -60,6 +69,7 @@ public final class Reconciler {
 
   private @Nullable Runnable afterDeletionsTask;
   private long awaitedDueNanos;
+  private boolean isTurnOfRequests;
   private boolean isFlushScheduled;
   private boolean hasWrittenDifference;
   private boolean isOpen;
@@ -149,9 +159,27 @@ public final class Reconciler {
   private void addToQueue(TableEntry entry) {
     if (entry.stage != Stage.QUEUED) {
       entry.stage = Stage.QUEUED;
-      queued.add(entry, entry.listedPriority.precedes(phase) ? phase : entry.listedPriority);
+      if (entry.isRequested && phase == EntryPriority.NEW) {
+        requested.add(entry);
+      } else {
+        queued.add(entry, entry.listedPriority.precedes(phase) ? phase : entry.listedPriority);
+      }
       scheduleFlush();
     }
+  }
+
+  /** {@code entry} has become {@link TableEntry#isRequested}. */
+  void promoteEntry(TableEntry entry) {
+    if (entry.stage == Stage.QUEUED && phase == EntryPriority.NEW) {
+      requested.add(entry);
+    }
+  }
+
+  private @Nullable TableEntry pollQueued() {
+    isTurnOfRequests = !isTurnOfRequests;
+    return !requested.isEmpty() && (isTurnOfRequests || queued.isEmpty())
+        ? requested.remove()
+        : queued.poll(phase);
   }
 
   private boolean tryDefer(TableEntry entry) {
@@ -181,7 +209,7 @@ public final class Reconciler {
 
   public void tick(long nowNanos, int elapsedTicks) {
     writer.tick(elapsedTicks);
-    backlogDetector.tick(elapsedTicks, queued.getSize());
+    backlogDetector.tick(elapsedTicks, queued.getSize() + requested.size());
     refusals.tick(nowNanos);
     rules.getLimit().tick(nowNanos);
     meters.getLimit().tick(nowNanos);
@@ -221,9 +249,9 @@ public final class Reconciler {
     }
     sendQueued(0);
     sendWaiting();
-    boolean hasBacklog = writer.getFreeCount() <= 0 || !queued.isEmpty();
+    boolean hasBacklog = writer.getFreeCount() <= 0 || !queued.isEmpty() || !requested.isEmpty();
     if (phase == EntryPriority.NEW && (writer.hasOpenBatch() || writer.getInFlightCount() == 0)) {
-      sendRetries(Math.max(0, writer.getFreeCount() - Math.ceilDiv(freeCount, RETRY_DIVISOR)));
+      sendRetries(Math.max(0, writer.getFreeCount() - Math.ceilDiv(freeCount, BACKGROUND_DIVISOR)));
       sendWaiting();
     }
     if (writer.hasOpenBatch()) {
@@ -236,12 +264,12 @@ public final class Reconciler {
   /** Returns how many of the next {@code freeCount} commands are reserved for deletions. */
   private int allocateDeletionShare(int freeCount) {
     long nowNanos = scheduler.getNanos();
-    if (freeCount <= 0 || !hasDeletionDue(nowNanos)) {
+    if (freeCount <= 0 || !hasDeletionDue(nowNanos - DELETION_OVERDUE_NANOS)) {
       return 0;
     }
-    deletionCredit += hasDeletionDue(nowNanos - DELETION_OVERDUE_NANOS) ? 2 * freeCount : freeCount;
-    int deletionCount = deletionCredit / 4;
-    deletionCredit %= 4;
+    deletionCredit += freeCount;
+    int deletionCount = deletionCredit / 2;
+    deletionCredit %= 2;
     return deletionCount;
   }
 
@@ -251,7 +279,7 @@ public final class Reconciler {
 
   private void sendQueued(int reservedCount) {
     while (writer.getFreeCount() > reservedCount) {
-      TableEntry entry = queued.poll(phase);
+      TableEntry entry = pollQueued();
       if (entry != null) {
         backlogDetector.onDequeued();
         if (entry.stage == Stage.QUEUED) {
@@ -269,7 +297,12 @@ public final class Reconciler {
 
   private void sendDueDeletions() {
     long nowNanos = scheduler.getNanos();
-    while (writer.getFreeCount() > 0 && hasDeletionDue(nowNanos)) {
+    int windowSize = writer.getFreeCount() + writer.getInFlightCount();
+    while (writer.getFreeCount() > 0
+        && hasDeletionDue(
+            writer.getInFlightCount() < Math.ceilDiv(windowSize, BACKGROUND_DIVISOR)
+                ? nowNanos
+                : nowNanos - DELETION_OVERDUE_NANOS)) {
       sendNextChange((rules.hasOlderDeletion(meters) ? rules : meters).removeDeferred());
     }
     startsBatchForDeletions = hasDeletionDue(nowNanos);

@@ -75,6 +75,12 @@ final class RefusalTracker {
     return refusals.values().stream().anyMatch(refusal -> refusal.condition() == condition);
   }
 
+  /** Returns whether a retry will show when the switch ends {@code condition}. */
+  boolean hasRetriedRefusal(SwitchCondition condition) {
+    return refusals.values().stream()
+        .anyMatch(refusal -> refusal.condition() == condition && !refusal.entry().isWithheld());
+  }
+
   /** Returns up to {@code count} idle entries with that condition, the highest priorities first. */
   List<TableEntry> selectRefused(SwitchCondition condition, int count) {
     return refusals.isEmpty()
@@ -82,6 +88,7 @@ final class RefusalTracker {
         : refusals.values().stream()
             .filter(
                 refusal -> refusal.condition() == condition && refusal.entry().stage == Stage.IDLE)
+            .filter(refusal -> !refusal.entry().isWithheld())
             .sorted(Comparator.comparing(Refusal::priority))
             .limit(count)
             .map(Refusal::entry)
@@ -125,7 +132,7 @@ final class RefusalTracker {
     TableEntry entry;
     while ((entry = retries.poll(priority)) != null) {
       entry.awaitsRetry = false;
-      if (entry.stage == Stage.IDLE) {
+      if (entry.stage == Stage.IDLE && !entry.isWithheld()) {
         entry.attemptedSteps = 0;
         break;
       }

@@ -100,8 +100,18 @@ public final class RuleTable {
       if (subscription.priority() != EntryPriority.CONFIRMED
           && !entry.wasConfirmed(subscription.controllerId(), subscription.decision())) {
         entry.subscribe(subscription.controllerId());
+        if (subscription.isRequested() && entry.hasSubscribers()) {
+          markRequested(entry);
+        }
       }
     }
+  }
+
+  private void markRequested(RuleEntry entry) {
+    if (!entry.isRequested && attachment != null) {
+      attachment.reconciler().promoteEntry(entry);
+    }
+    entry.isRequested = true;
   }
 
   public void answerQuery(RuleId id, int controllerId) {
@@ -156,6 +166,11 @@ public final class RuleTable {
     checkGraphRevision();
     IngressEntry entry = getIngressEntry(RuleLayout.getIngressMatch(record));
     entry.putRecord(record);
+    if (record.awaitedRevision() != 0 || record.confirmedRevision() == 0) {
+      markRequested(entry);
+    } else {
+      entry.isRequested = false;
+    }
     enqueue(entry);
   }
 
@@ -418,6 +433,11 @@ public final class RuleTable {
 
   void runWhenRevalidated(Runnable task) {
     getAttachment().cache().runWhenRevalidated(task);
+  }
+
+  /** Returns whether the log books more entries than the limit of the switch. */
+  boolean isOverbooked() {
+    return context.isOverbooked().test(switchIndex);
   }
 
   SwitchContext getContext() {

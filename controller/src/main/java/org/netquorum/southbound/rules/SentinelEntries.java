@@ -24,7 +24,9 @@ public record SentinelEntries(OwnedSwitch owned, Dialect dialect, Reconciler rec
 
   @Override
   public int getFreeCount() {
-    return getOccupancy().getFreeCountWithReserve();
+    return owned.getRules().getStaticRules().hasWithheldRule()
+        ? 0
+        : getOccupancy().getFreeCountWithReserve();
   }
 
   @Override

@@ -124,6 +124,11 @@ final class StaticRuleSet {
     return holdsDropRule;
   }
 
+  /** See {@link FixedEntry#isWithheld}. */
+  boolean hasWithheldRule() {
+    return !missingEntries.isEmpty() && missingEntries.stream().anyMatch(FixedEntry::isWithheld);
+  }
+
   private boolean holdsSegmentRules() {
     return missingSegmentEntries.isEmpty() && holdsDropRule();
   }

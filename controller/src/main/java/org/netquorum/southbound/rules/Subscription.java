@@ -8,5 +8,7 @@ import org.netquorum.southbound.confirmation.DecisionPosition;
  *
  * @param controllerId the owner of the ingress
  * @param decision the one that made the path
+ * @param isRequested see {@link TableEntry#isRequested}
  */
-public record Subscription(int controllerId, DecisionPosition decision, EntryPriority priority) {}
+public record Subscription(
+    int controllerId, DecisionPosition decision, EntryPriority priority, boolean isRequested) {}

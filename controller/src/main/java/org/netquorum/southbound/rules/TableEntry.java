@@ -46,6 +46,9 @@ abstract class TableEntry {
   /** Whether the switch has refused an addition as full since the last success. */
   boolean wasTableFull;
 
+  /** Whether a client's write waits for this entry, rather than a restoration or other move. */
+  boolean isRequested;
+
   /** Forgets the state of the reconciler. */
   void reset() {
     stage = Stage.IDLE;
@@ -61,6 +64,11 @@ abstract class TableEntry {
 
   EntryPriority getPriority() {
     return EntryPriority.NEW;
+  }
+
+  /** Returns whether a refused addition must leave the free entries of the switch to others. */
+  boolean isWithheld() {
+    return false;
   }
 
   Deletion getDeletion() {

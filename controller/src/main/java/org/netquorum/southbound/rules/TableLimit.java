@@ -103,7 +103,7 @@ final class TableLimit {
     if ((learned != NO_LIMIT || hasCondition)
         && probe == null
         && nowNanos - probeEndNanos >= (hasCondition ? MIN_PROBE_PAUSE_NANOS : probePauseNanos)
-        && !reconciler.getRefusals().hasRefusal(getCondition())) {
+        && !reconciler.getRefusals().hasRetriedRefusal(getCondition())) {
       startProbe(nowNanos);
     }
   }

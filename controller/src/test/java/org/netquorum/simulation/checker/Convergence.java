@@ -161,7 +161,7 @@ public final class Convergence {
     Map<Integer, LinkBooking> bookings = operator.readBookings();
     FreeEntries entries = new FreeEntries(deployment, operator);
     long[] reservedMbps = new long[2 * dataPlane.getLinkCount()];
-    int expectedRuleCount = 0;
+    Set<PacketTrace.RuleLocation> usedRules = new HashSet<>();
     int expectedMeterCount = 0;
     for (Reservation reservation : reservations) {
       PacketTrace trace = dataPlane.tracePacket(reservation);
@@ -171,7 +171,7 @@ public final class Convergence {
       trace
           .directions()
           .forEach(direction -> reservedMbps[direction] += reservation.getBandwidthMbps());
-      expectedRuleCount += trace.directions().size() + 1;
+      usedRules.addAll(trace.pathRules());
       expectedMeterCount += trace.directions().isEmpty() ? 0 : 1;
     }
     for (int direction = 0; direction < reservedMbps.length; direction++) {
@@ -189,11 +189,11 @@ public final class Convergence {
         dataPlane.getSwitches().stream()
             .mapToInt(each -> each.getTables().listMeters().size())
             .sum();
-    return ruleCount == expectedRuleCount && meterCount == expectedMeterCount
+    return ruleCount == usedRules.size() && meterCount == expectedMeterCount
         ? Optional.empty()
         : Optional.of(
             "the switches hold %d rules and %d meters instead of %d and %d"
-                .formatted(ruleCount, meterCount, expectedRuleCount, expectedMeterCount));
+                .formatted(ruleCount, meterCount, usedRules.size(), expectedMeterCount));
   }
 
   private boolean isSettled(

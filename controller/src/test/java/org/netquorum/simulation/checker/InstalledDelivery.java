@@ -184,6 +184,7 @@ public final class InstalledDelivery implements DeploymentObserver {
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
                 && hasLostTables(trace.lastSwitch(), entry.firstReserve()))
+            || (trace.result() == PacketTrace.Result.TABLE_MISS && endsAtRemovedLink(trace))
             || ((trace.result() == PacketTrace.Result.DROP_RULE
                     || trace.result() == PacketTrace.Result.GATED)
                 && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS))
@@ -198,6 +199,12 @@ public final class InstalledDelivery implements DeploymentObserver {
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
                 .formatted(reservation.getId(), reservation.getRevision(), trace));
+  }
+
+  /** Only the port of a link leads to the shared rules. */
+  private boolean endsAtRemovedLink(PacketTrace trace) {
+    return !trace.directions().isEmpty()
+        && networkHistory.mayHaveBeenRemoved(trace.directions().getLast() / 2);
   }
 
   private boolean hasLostTables(int switchIndex, ClientCall<?, ?> firstReserve) {
