@@ -104,7 +104,7 @@ public final class PathPlanner {
   }
 
   public int getVerifiedMtuBytes(int link) {
-    return Boolean.getBoolean("netquorum.segments") ? linkStates.getVerifiedMtuBytes(link) : 0;
+    return linkStates.getVerifiedMtuBytes(link);
   }
 
   public PathFinder getPathFinder(Inventory inventory) {

@@ -55,7 +55,8 @@ final class EndpointNeeds {
     if (direction.paths().size() == 1) {
       addEntry(demand.source(), TableKind.METERS);
     }
-    if (!direction.legs().getFirst().sharesEgress()
+    // Shared egress rules need no further entry, but an overbooked switch may have refused them.
+    if ((!direction.legs().getFirst().sharesEgress() || bookings.isOverbooked(demand.destination()))
         && direction.paths().stream()
             .filter(path -> path.links().length > 0)
             .mapToInt(path -> inventory.getTarget(path.links()[path.links().length - 1]))
