@@ -1,0 +1,20 @@
+# Converting paths between per-hop rules and segments
+
+**Problem.** The guide of release 0.3.0 asked for a link MTU that holds one label. Three labels on such a link lose every full-size packet and no small one, which no confirmation shows.
+
+**Invariant.** A path has segments only if each of its links passed a probe of that size when it was decided. The probes are in the view, not in the log, so the leader reads its own view, and the decision records only the form.
+A link that is stale or still being measured counts as failed. That costs rules for a while, and never packets.
+
+| Who converts | Result |
+|---|---|
+| The restorer of each controller | It has shares, searches and proposals, but a conversion needs none of them, and each controller would need its own limit |
+| The leader (chosen) | It has the state and a view. A move onto the same links needs no search and no bandwidth, and one count limits the whole cluster |
+
+The leader visits 4,096 slots and 4,096 links four times a second, and keeps at most 256 conversions unconfirmed. It keeps no queue, so a new leader has nothing to recover. The limit is a guess: it converts the reference load in
+200 s, and gives the busiest spine about 130 deletions per second.
+
+Conversion also goes back, since equipment along a link can lower its MTU. That waits for 10 s of reports that the link is up and small, because each new owner reports no size until it has measured one.
+A conversion to segments uses no headroom: it would keep those entries for good.
+
+**Found by reading.** An inventory change simulates its detours and then logs them, and stops the controller if they differ. The view can change in between, and with it the form and the booked entries.
+The simulation now remembers each size that it read.

@@ -1,0 +1,33 @@
+# Paths share their rules
+
+## Problem
+
+Each reservation owned a rule on every hop: 1.43 million rules in the standard run. The failure of the busiest spine needed about 160,000 additions, 14,000 of them on one
+switch, so switches that change 2,000 rules/s set a restoration time of 4 to 7 s that no number of cores could lower.
+
+## Design
+
+A path refers to at most two chains of immutable rules and a service rule. [split-point.md](split-point.md) has the measurements of one and two segments, [shared-labels.md](shared-labels.md) the labels,
+and [path-conversion.md](path-conversion.md) the paths that cannot use segments. These choices were compared by reasoning, unless they have numbers.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Who counts a reference | Every hop of every path; or a path for the first rule of each segment, and a rule for its successor | The second. A change stops at the first rule that another path uses: three lookups and about one more per new rule, in place of 8.5 |
+| How a segment ends | Label 0; popping at the previous switch; a rule of the last switch | A rule, one per switch. Label 0 matches on every switch, so a swapped cable would pass it. Popping early saves 30,000 rules of 435,000, but puts a lone service label on a link, where it would meet the per-hop rules |
+| What a decision carries | Only the labels; or also each new rule | Also the rules, 6 bytes per write on average. Applying chooses nothing, and an owner can install a rule from an uncommitted block without the state before it |
+| An unused rule | Stays in the state for a delay, and can be used again; or leaves at once | Leaves at once, as a per-hop rule does. The owner already deletes after a grace period, or sooner if it needs the entry. Keeping it in the state needs a second clock, and evictions as decisions |
+| The labels in a record | Only the three of the stack; or one per link | One per link, 26 bytes more. A record then decodes without the table, on any thread, and both forms of a path look alike |
+| Storage | One table; or a table per switch | Per switch, one int array that is copied on the first write after a copy of the state. A takeover lists one switch's rules without a scan |
+
+## Bookings
+
+A shared rule is booked once. A second count, of current paths only, tells which rules a confirmation will free, since a refusal waits for those.
+
+The search still requires a free entry on every switch that a path enters, because it cannot know which rules the path will share. That also proves that the per-hop form fits, which is the fallback when
+the shared form does not: it needs two entries where a segment ends. So no refusal and no proof of one changed.
+
+**Wrong guess.** The first version let a `DOWN` reservation with segments keep nothing at its egress, on the argument that it then holds nothing that others wait for.
+`TableLimitTest.restorationsCompleteWithoutAnyFreeEntryAtTheirEnds` failed with segments: at a full destination, 40 reservations that needed no new rule there stayed `DOWN`. Such a leg now keeps its references to the two
+egress rules. They are found by their actions, so the record stores only one bit.
+
+The memory estimate keeps room for a rule on every hop, and adds what the shared rules need beyond that. It adds nothing once a rule serves two hops on average; the reference load has 5.5.
