@@ -93,6 +93,22 @@ class MonitoringTest {
   }
 
   @Test
+  void switchThatAnswersEchoesStaysFreshWhileItsCommandsQueue() {
+    monitored.prioritizesEchoes = true;
+    fixture.restartWithCommandRate(monitored, 200);
+    takeObservations(2000);
+    long maxAgeMillis = 0;
+    for (int step = 0; step < 300; step++) {
+      for (int count = 0; count < 3; count++) {
+        fixture.reserve(null, 1, 2, 1);
+      }
+      takeObservations(10);
+      maxAgeMillis = Math.max(maxAgeMillis, getAgeMillis());
+    }
+    assertTrue(maxAgeMillis <= 162, "age " + maxAgeMillis + " ms");
+  }
+
+  @Test
   void polledSwitchIsProbedWithStatisticsRequests() {
     owner.pollsLoad = true;
     takeObservations(120);

@@ -153,7 +153,7 @@ public final class CommandWriter {
     int xid = session.sendNow(ControllerMessage.Request.BARRIER);
     batches.add(new Batch(xid, nowNanos, openBatch, hasBacklog));
     openBatch = new ArrayList<>();
-    monitor.onProbeSent(nowNanos);
+    monitor.onBarrierSent(nowNanos);
   }
 
   void tick(int elapsedTicks) {
@@ -211,7 +211,7 @@ public final class CommandWriter {
     inFlightCount -= batch.commands().size();
     window.recordBatch(
         batch.commands().size(), scheduler.getNanos() - batch.sentNanos(), batch.hadBacklog());
-    monitor.onProbeAnswered(batch.sentNanos());
+    monitor.onBarrierAnswered(batch.sentNanos());
     batch.commands().removeIf(this::continueAfterInspection);
     return batch;
   }

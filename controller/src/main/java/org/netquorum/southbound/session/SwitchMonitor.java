@@ -127,6 +127,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     nextProbeNanos = context.scheduler().getNanos() + phase * OwnedSwitches.TICK_NANOS;
     // Any time more than a probe period ago, so that it postpones no probe.
     statisticsNanos = nextProbeNanos - DISCONNECT_TICKS * OwnedSwitches.TICK_NANOS;
+    lastProbeNanos = statisticsNanos;
   }
 
   /** Returns the time by which {@code commandCount} unanswered commands extend a timeout. */
@@ -206,13 +207,33 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     return nowNanos - nextProbeNanos >= 0;
   }
 
-  /** Records a request whose reply will verify the switch, which makes an echo unnecessary. */
-  public void onProbeSent(long nowNanos) {
-    lastProbeNanos = nowNanos;
-    nextProbeNanos = nowNanos + PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
+  /**
+   * A barrier waits behind rule changes, which an echo may overtake. It therefore replaces the echo
+   * only by its reply, for which an echo that has just become due waits one tick.
+   */
+  public void onBarrierSent(long nowNanos) {
+    if (isProbeDue(nowNanos) && nowNanos - lastProbeNanos < getProbePeriodNanos() + OwnedSwitches.TICK_NANOS) {
+      nextProbeNanos = nowNanos + OwnedSwitches.TICK_NANOS / 2;
+    }
   }
 
-  public void onProbeAnswered(long requestNanos) {
+  public void onBarrierAnswered(long requestNanos) {
+    if (requestNanos - lastProbeNanos > 0) {
+      recordProbe(requestNanos);
+    }
+    onProbeAnswered(requestNanos);
+  }
+
+  private void recordProbe(long requestNanos) {
+    lastProbeNanos = requestNanos;
+    nextProbeNanos = requestNanos + getProbePeriodNanos();
+  }
+
+  private long getProbePeriodNanos() {
+    return PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
+  }
+
+  private void onProbeAnswered(long requestNanos) {
     if (reporting && requestNanos - lastVerifiedNanos > 0) {
       lastVerifiedNanos = requestNanos;
       observer.onVerified(switchIndex, requestNanos);
@@ -357,7 +378,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
       nextProbeNanos = getProbeNanosAfterStatistics();
     }
     if (isProbeDue(nowNanos)) {
-      onProbeSent(nowNanos);
+      recordProbe(nowNanos);
       sendEcho(nowNanos);
     }
   }
