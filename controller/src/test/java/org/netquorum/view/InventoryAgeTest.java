@@ -8,6 +8,7 @@ import static org.netquorum.view.TopologyViewTest.createRequest;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ApiException;
@@ -81,21 +82,39 @@ class InventoryAgeTest {
     assertRefused(Reason.NOT_FOUND, () -> cluster.awaitResult(load));
   }
 
-  /** Asserts the symptom of the known issue OUTAGE-66. */
+  /** The waits of the affected scopes are the known issue OUTAGE-66. */
   @Test
-  void overlappingRemovalsDelayAReadUntilTheLastOne() {
+  void overlappingRemovalsDelayOnlyTheReadsThatWouldShowThem() {
     cluster.removalCompletion = new CompletableFuture<>();
-    var topology = cluster.getView(4).readTopology(createRequest().build());
-    for (int removalCount = 0; removalCount < 20; removalCount++) {
-      network.runMillis(500);
-      var previous = cluster.removalCompletion;
-      cluster.removalCompletion = new CompletableFuture<>();
-      previous.complete(true);
-    }
-    assertEquals(false, topology.isDone(), "OUTAGE-66 is fixed");
+    cluster.committedInventory = cluster.inventories[1];
+    var reads =
+        Stream.of(
+                createRequest().setSwitch("s30"),
+                createRequest().setRegion("r2"),
+                createRequest().setSwitch("s6"),
+                createRequest().setRegion("r0"),
+                createRequest())
+            .map(request -> cluster.getView(4).readTopology(request.build()).thenApply(ViewReplies::toTopologyView))
+            .toList();
+    network.runMillis(100);
+    cluster.committedInventory =
+        InventoryChanges.applyChange(
+            cluster.committedInventory, InventoryChange.newBuilder().addRemovedSwitches(5).addRemovedLinks(4).addRemovedLinks(5).build(), 100, 100);
+    network.runMillis(400);
+    var first = cluster.removalCompletion;
+    cluster.removalCompletion = new CompletableFuture<>();
+    first.complete(true);
+    network.runMillis(500);
+    assertEquals(
+        List.of(true, true, false, false, false),
+        reads.stream().map(CompletableFuture::isDone).toList());
+
     cluster.removalCompletion.complete(true);
-    network.runMillis(1000);
-    assertTrue(topology.isDone());
+    assertEquals(
+        List.of(2, 13, 1, 11, 34),
+        reads.stream()
+            .map(read -> cluster.awaitResult(read).getLinksCount())
+            .toList());
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.netquorum.view.read;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
@@ -18,13 +19,25 @@ public final class ReadAdmission {
   /** A read starts again if its inventory was replaced, and has aged, while the read waited. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** {@code revealedInventory} has no pending removal, and is null until the read has waited. */
   private record Request<T>(
       ViewRequest message,
       boolean allowsMissingScope,
       SessionToken token,
       long startNanos,
       CompletableFuture<T> result,
-      Consumer<ViewRead<T>> reader) {}
+      Consumer<ViewRead<T>> reader,
+      @Nullable Inventory revealedInventory) {
+    Request<T> withRevealedInventory(Inventory inventory) {
+      return new Request<>(message, allowsMissingScope, token, startNanos, result, reader, inventory);
+    }
+
+    /** Returns whether a reply from {@code inventory} may show a removal that is still pending. */
+    boolean mayRevealRemoval(Inventory inventory) {
+      return revealedInventory == null
+          || ViewScope.hasLostSwitch(message, revealedInventory, inventory);
+    }
+  }
 
   private final ViewClock clock;
   private final SessionGate gate;
@@ -59,7 +72,7 @@ public final class ReadAdmission {
       CompletableFuture<T> result,
       Consumer<ViewRead<T>> reader) {
     Request<T> request =
-        new Request<>(message, allowsMissingScope, token, clock.getNanos(), result, reader);
+        new Request<>(message, allowsMissingScope, token, clock.getNanos(), result, reader, null);
     if (verification.getVerifiedNanos() == ViewClock.NEVER) {
       startAfterVerification(request, 1);
     } else {
@@ -93,8 +106,8 @@ public final class ReadAdmission {
 
   private <T> void startRead(Request<T> request, int attemptNumber, boolean mayWait) {
     Inventory inventory = inventorySupplier.get();
-    if (verifier.hasPendingRemoval()) {
-      verifier.runAfterRemovals(() -> startAttempt(request, attemptNumber));
+    if (verifier.hasPendingRemoval() && request.mayRevealRemoval(inventory)) {
+      verifier.runAfterRemovals(() -> startAttempt(request.withRevealedInventory(inventory), attemptNumber));
       return;
     }
     long verifiedNanos = verification.getVerifiedNanos();

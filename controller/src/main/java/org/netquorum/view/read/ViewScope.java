@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
@@ -54,6 +55,19 @@ public record ViewScope(
   /** Returns the directed links whose load the scope covers at one of {@link #switches}. */
   public int[] getLoadLinks(int switchIndex) {
     return singlePort ? links : inventory.getOutgoingLinks(switchIndex);
+  }
+
+  /** Returns whether a switch in or next to the scope of {@code request} has been removed. */
+  static boolean hasLostSwitch(ViewRequest request, Inventory earlier, Inventory later) {
+    return earlier.getGraphRevision() != later.getGraphRevision()
+        && IntStream.range(0, later.getSwitchCount())
+            .filter(later::isSwitchRemoved)
+            .filter(index -> index >= earlier.getSwitchCount() || !earlier.isSwitchRemoved(index))
+            .flatMap(index -> IntStream.concat(IntStream.of(index), IntStream.of(later.getAllOutgoingLinks(index)).map(later::getTarget)))
+            .mapToObj(later::getSwitch)
+            .anyMatch(node -> request.getSwitch().isEmpty()
+                ? request.getRegion().isEmpty() || request.getRegion().equals(node.region())
+                : request.getSwitch().equals(node.id()));
   }
 
   static ViewScope createEmptyScope(Inventory inventory) {
