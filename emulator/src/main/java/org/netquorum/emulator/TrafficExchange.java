@@ -18,6 +18,14 @@ final class TrafficExchange implements Runnable {
   /** Ends the propagation around a forwarding loop; the next period continues it. */
   private static final int MAX_TASKS_PER_PERIOD = 256;
 
+  /**
+   * A propagation is followed by a pause of this many times its duration. In a flap storm, the
+   * changes of a link then cancel out instead of taking most of the thread.
+   */
+  private static final int PAUSE_FACTOR = 19;
+
+  private static final long MAX_PAUSE_NANOS = 2_000_000_000;
+
   private final EmulatedNetwork network;
   private final NetworkLayout layout;
   private final ControlChannels channels;
@@ -29,6 +37,8 @@ final class TrafficExchange implements Runnable {
 
   private boolean isPropagating;
   private int taskCount;
+  private long busyNanos;
+  private long pauseEndNanos = System.nanoTime();
 
   TrafficExchange(
       EmulatedNetwork network,
@@ -44,7 +54,8 @@ final class TrafficExchange implements Runnable {
   @Override
   public void run() {
     taskCount = 0;
-    if (!isPropagating) {
+    if (!isPropagating && System.nanoTime() - pauseEndNanos >= 0) {
+      busyNanos = 0;
       propagateChanges();
     }
     for (var entry : unsentFlows.int2ObjectEntrySet()) {
@@ -55,8 +66,12 @@ final class TrafficExchange implements Runnable {
   }
 
   private void propagateChanges() {
+    long startNanos = System.nanoTime();
     isPropagating =
         !network.traffic.propagateChanges(this::queueFlow) && ++taskCount < MAX_TASKS_PER_PERIOD;
+    long endNanos = System.nanoTime();
+    busyNanos += endNanos - startNanos;
+    pauseEndNanos = endNanos + Math.min(PAUSE_FACTOR * busyNanos, MAX_PAUSE_NANOS);
     if (isPropagating) {
       // A timer, unlike execute, lets the event loop poll its sockets between two tasks.
       switchThread.schedule(1, this::propagateChanges);
