@@ -186,7 +186,7 @@ public final class BenchRun {
         monitor.scheduleEvery(POLL_INTERVAL_MILLIS, recorder::recordEvents);
       }
       long preloadStartMicros = MicrosClock.getMicros();
-      dispatcher.runPreload(progress);
+      dispatcher.runPreload(network.getSwitchCount(), progress);
       progress.accept(
           "preloaded to %,d reservations in %.1f s"
               .formatted(

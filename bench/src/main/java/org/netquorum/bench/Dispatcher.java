@@ -25,7 +25,11 @@ final class Dispatcher {
   /** Requests that become due within one tick of the previous start share a flush. */
   private static final long TICK_MICROS = 500;
 
-  private static final int PRELOAD_WINDOW = 1024;
+  private static final int MIN_PRELOAD_WINDOW = 1024;
+
+  /** The window divided by the latency bounds the preload rate, so a large network needs more. */
+  private static final int SWITCHES_PER_PRELOAD_REQUEST = 7;
+
   private static final long PRELOAD_STALL_MICROS = 60_000_000;
   private static final long PROGRESS_INTERVAL_MICROS = 5_000_000;
 
@@ -61,7 +65,8 @@ final class Dispatcher {
   }
 
   /** Runs the untimed operations in a closed loop. */
-  void runPreload(Consumer<String> progress) {
+  void runPreload(int switchCount, Consumer<String> progress) {
+    int window = Math.max(MIN_PRELOAD_WINDOW, switchCount / SWITCHES_PER_PRELOAD_REQUEST);
     long reportMicros = MicrosClock.getMicros() + PROGRESS_INTERVAL_MICROS;
     lastAnswerMicros = MicrosClock.getMicros();
     while (true) {
@@ -75,7 +80,7 @@ final class Dispatcher {
         }
       }
       Operation operation =
-          inFlightCount < Math.min(PRELOAD_WINDOW, options.maxInFlightCount)
+          inFlightCount < Math.min(window, options.maxInFlightCount)
               ? workload.pollPreload()
               : null;
       if (operation != null) {
