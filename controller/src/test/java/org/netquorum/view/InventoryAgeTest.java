@@ -94,12 +94,23 @@ class InventoryAgeTest {
                 createRequest().setSwitch("s6"),
                 createRequest().setRegion("r0"),
                 createRequest())
-            .map(request -> cluster.getView(4).readTopology(request.build()).thenApply(ViewReplies::toTopologyView))
+            .map(request ->
+                cluster
+                    .getView(4)
+                    .readTopology(request.build())
+                    .thenApply(ViewReplies::toTopologyView))
             .toList();
     network.runMillis(100);
     cluster.committedInventory =
         InventoryChanges.applyChange(
-            cluster.committedInventory, InventoryChange.newBuilder().addRemovedSwitches(5).addRemovedLinks(4).addRemovedLinks(5).build(), 100, 100);
+            cluster.committedInventory,
+            InventoryChange.newBuilder()
+                .addRemovedSwitches(5)
+                .addRemovedLinks(4)
+                .addRemovedLinks(5)
+                .build(),
+            100,
+            100);
     network.runMillis(400);
     var first = cluster.removalCompletion;
     cluster.removalCompletion = new CompletableFuture<>();
@@ -112,9 +123,7 @@ class InventoryAgeTest {
     cluster.removalCompletion.complete(true);
     assertEquals(
         List.of(2, 13, 1, 11, 34),
-        reads.stream()
-            .map(read -> cluster.awaitResult(read).getLinksCount())
-            .toList());
+        reads.stream().map(read -> cluster.awaitResult(read).getLinksCount()).toList());
   }
 
   @Test

@@ -69,13 +69,13 @@ record JavaOptions(List<String> controller, List<String> emulator) {
   }
 
   /**
-   * With fewer than two cores per controller, the optimizing compilers would take a third of the
+   * With fewer than four cores per controller, the optimizing compilers would take a third of the
    * machine for minutes. Less inlining costs a fraction of that and keeps most of the gain
    * (journal/one-machine-throughput.md).
    */
   private static List<String> selectCompilerOptions(
       int coreCount, int controllerCount, int switchCount) {
-    if (coreCount >= 2 * controllerCount) {
+    if (coreCount >= (switchCount < SMALL_SWITCH_COUNT ? 2 : 4) * controllerCount) {
       return List.of();
     }
     if (2 * coreCount < controllerCount || switchCount < SMALL_SWITCH_COUNT) {

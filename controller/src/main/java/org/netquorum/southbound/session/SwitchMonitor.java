@@ -212,7 +212,8 @@ public final class SwitchMonitor implements SwitchProber.Connection {
    * only by its reply, for which an echo that has just become due waits one tick.
    */
   public void onBarrierSent(long nowNanos) {
-    if (isProbeDue(nowNanos) && nowNanos - lastProbeNanos < getProbePeriodNanos() + OwnedSwitches.TICK_NANOS) {
+    if (isProbeDue(nowNanos)
+        && nowNanos - lastProbeNanos < getProbePeriodNanos() + OwnedSwitches.TICK_NANOS) {
       nextProbeNanos = nowNanos + OwnedSwitches.TICK_NANOS / 2;
     }
   }

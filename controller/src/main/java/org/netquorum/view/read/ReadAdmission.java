@@ -29,7 +29,8 @@ public final class ReadAdmission {
       Consumer<ViewRead<T>> reader,
       @Nullable Inventory revealedInventory) {
     Request<T> withRevealedInventory(Inventory inventory) {
-      return new Request<>(message, allowsMissingScope, token, startNanos, result, reader, inventory);
+      return new Request<>(
+          message, allowsMissingScope, token, startNanos, result, reader, inventory);
     }
 
     /** Returns whether a reply from {@code inventory} may show a removal that is still pending. */
@@ -107,7 +108,8 @@ public final class ReadAdmission {
   private <T> void startRead(Request<T> request, int attemptNumber, boolean mayWait) {
     Inventory inventory = inventorySupplier.get();
     if (verifier.hasPendingRemoval() && request.mayRevealRemoval(inventory)) {
-      verifier.runAfterRemovals(() -> startAttempt(request.withRevealedInventory(inventory), attemptNumber));
+      verifier.runAfterRemovals(
+          () -> startAttempt(request.withRevealedInventory(inventory), attemptNumber));
       return;
     }
     long verifiedNanos = verification.getVerifiedNanos();

@@ -63,11 +63,15 @@ public record ViewScope(
         && IntStream.range(0, later.getSwitchCount())
             .filter(later::isSwitchRemoved)
             .filter(index -> index >= earlier.getSwitchCount() || !earlier.isSwitchRemoved(index))
-            .flatMap(index -> IntStream.concat(IntStream.of(index), IntStream.of(later.getAllOutgoingLinks(index)).map(later::getTarget)))
+            .flatMap(index ->
+                IntStream.concat(
+                    IntStream.of(index),
+                    IntStream.of(later.getAllOutgoingLinks(index)).map(later::getTarget)))
             .mapToObj(later::getSwitch)
-            .anyMatch(node -> request.getSwitch().isEmpty()
-                ? request.getRegion().isEmpty() || request.getRegion().equals(node.region())
-                : request.getSwitch().equals(node.id()));
+            .anyMatch(node ->
+                request.getSwitch().isEmpty()
+                    ? request.getRegion().isEmpty() || request.getRegion().equals(node.region())
+                    : request.getSwitch().equals(node.id()));
   }
 
   static ViewScope createEmptyScope(Inventory inventory) {
