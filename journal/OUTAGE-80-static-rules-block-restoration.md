@@ -36,3 +36,20 @@ Probe rules could yield to booked rules, but that needs a reconciler that delete
 A transit switch with a learned limit and one or two free entries takes no path. That is intended. The learned limit counts what the switch held, while the booking also counts
 the discovery rule and 9 sentinels: 2 entries more than a quiet Open vSwitch holds, and 10 more than any other switch. Admission does not know the kind of a switch,
 and a sentinel without an entry makes every confirmation there take 3 s. The loss is constant, and `flow_cache_lag_ms` on the switch ends most of it.
+
+## Destinations: a refused static rule leaves the booked entries alone
+
+A `DOWN` reservation holds no rule at its destination, but books one there. So the log already says which free entries are spoken for.
+
+**Invariant.** While a switch is overbooked, a static rule that it has refused as full is not retried, and no sentinel is added. The MPLS drop rule and gates are exempt.
+The refusal stays reported, which is what admits restorations over unverified links. The capacity probe finds a raised limit, since no retry does.
+
+| Option | Result |
+|---|---|
+| Delete installed probe rules for a refused restoration (by reasoning) | The neighbors have been told that the switch returns probes, so its links would become suspect. It would also strip a switch that restarts with a small table |
+| Withhold the static rules of every overbooked switch, refused or not (by reasoning) | Survives a takeover, but a switch that restarts would get no segment entry rules, which breaks every path through it |
+| Retry whenever the table is full by its learned limit, to find a raise (by reasoning) | The retry waits for the next deletion, and takes exactly the entry in question |
+| Withhold the refused static rules only | The first restoration of 7 stayed `COMMITTED`: the sentinels took the entries instead |
+| Withhold those and the sentinels (chosen) | 7 of 7 restored after an upgrade with an exactly full destination, in `FullTableRecoveryTest` |
+
+**What remains.** A new owner has seen no refusal, so it writes the static rules first. And admission takes no path through an overbooked transit switch, although the booked static rules are not on it.
