@@ -9,6 +9,7 @@ import org.netquorum.api.Hop;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
 import org.netquorum.api.Match;
+import org.netquorum.api.Payload;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
@@ -34,6 +35,11 @@ final class ReservationCommands {
   enum WaitState {
     COMMITTED,
     INSTALLED
+  }
+
+  enum PayloadType {
+    IPV4,
+    ETHERNET
   }
 
   enum ListedState {
@@ -178,6 +184,24 @@ final class ReservationCommands {
     private int egressPort;
 
     @Option(
+        names = "--egress-vlan",
+        paramLabel = "N",
+        description =
+            "The VLAN of an Ethernet service at --egress-port, or 0 for the whole port. Default: --vlan.")
+    private @Nullable Integer egressVlan;
+
+    @Option(
+        names = "--bidirectional",
+        description =
+            "Reserve both directions. With --in-port and --egress-port, this is an Ethernet service.")
+    private boolean isBidirectional;
+
+    @Option(names = "--payload", paramLabel = "TYPE", description = "ipv4 or ethernet.")
+    private @Nullable PayloadType payload;
+
+    @Mixin private ExclusionOptions exclusions;
+
+    @Option(
         names = "--allow-overlap",
         description = "Accept a match that shares packets with another reservation's.")
     private boolean allowsOverlap;
@@ -223,6 +247,7 @@ final class ReservationCommands {
               .setRequestId(requestId)
               .setDryRun(isDryRun)
               .setAllowOverlap(allowsOverlap)
+              .setBidirectional(isBidirectional)
               .setDescription(description)
               .setWaitFor(waitOption.getState());
       Match match =
@@ -233,6 +258,13 @@ final class ReservationCommands {
               .setIpv4Destination(ipv4Destination)
               .setEgressPort(egressPort)
               .build();
+      if (egressVlan != null) {
+        match = match.toBuilder().setEgressVlan(egressVlan).build();
+      }
+      if (payload != null) {
+        request.setPayload(Payload.valueOf(payload.name()));
+      }
+      exclusions.getExclusions().ifPresent(request::setExclude);
       if (!match.equals(Match.getDefaultInstance())) {
         request.setMatch(match);
       }
@@ -369,6 +401,7 @@ final class ReservationCommands {
         "FAULTS",
         "DOWN_REASON",
         "CHANGED_AT",
+        "SERVICE",
         "DESCRIPTION");
   }
 
@@ -386,7 +419,22 @@ final class ReservationCommands {
         formatFaults(reservation),
         reservation.getDownReasonValue() == 0 ? "" : reservation.getDownReason(),
         reservation.getChangedAt(),
+        formatService(reservation),
         reservation.getDescription());
+  }
+
+  private static String formatService(Reservation reservation) {
+    Match match = reservation.getMatch();
+    String text =
+        (reservation.getBidirectional() ? "two-way " : "")
+            + (reservation.getPayload() == Payload.ETHERNET ? "Ethernet" : "IPv4");
+    if (reservation.getPayload() == Payload.ETHERNET
+        && match.getVlan() + match.getEgressVlan() > 0) {
+      return "%s, VLAN %d to %d".formatted(text, match.getVlan(), match.getEgressVlan());
+    }
+    return reservation.getReverseBindingLabel() == 0
+        ? text
+        : text + ", reverse label " + reservation.getReverseBindingLabel();
   }
 
   private static String formatFaults(Reservation reservation) {

@@ -12,6 +12,7 @@ import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.Node;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
@@ -70,7 +71,11 @@ final class FencedTransmission<Q, R>
   /** Returns whether release 0.3.0 would make a change that {@code request} excludes. */
   static boolean needsVersionCheck(Object request) {
     return switch (request) {
-      case ReserveRequest reserve -> reserve.getDryRun();
+      case ReserveRequest reserve ->
+          reserve.getDryRun()
+              || reserve.getBidirectional()
+              || reserve.getPayload() == Payload.ETHERNET
+              || reserve.hasExclude();
       case RemoveLinkRequest removal -> removal.getDryRun() || !removal.getForce();
       case RemoveSwitchRequest removal -> removal.getDryRun() || !removal.getForce();
       case Topology topology ->

@@ -9,7 +9,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -54,6 +56,8 @@ public final class Inventory {
   private final int[][] outgoingLinks;
   private final EncodedIds encodedIds;
   private final Supplier<Drains> drains = Suppliers.memoize(() -> new Drains(this));
+  private final Supplier<Set<String>> regions = Suppliers.memoize(this::collectRegions);
+  private final Supplier<Set<String>> riskGroups = Suppliers.memoize(this::collectRiskGroups);
 
   /**
    * Takes ownership of the arrays. {@code sources} and {@code ports} are indexed by directed link,
@@ -222,6 +226,25 @@ public final class Inventory {
 
   public SwitchAttributes getSwitchAttributes(int switchIndex) {
     return switchAttributes.get(switchIndex);
+  }
+
+  public boolean hasRegion(String name) {
+    return regions.get().contains(name);
+  }
+
+  public boolean hasRiskGroup(String name) {
+    return riskGroups.get().contains(name);
+  }
+
+  private Set<String> collectRegions() {
+    return switches.stream().map(Switch::region).collect(Collectors.toSet());
+  }
+
+  private Set<String> collectRiskGroups() {
+    return Arrays.stream(linkAttributes.findChangedIndexes(EMPTY.linkAttributes))
+        .mapToObj(linkAttributes::get)
+        .flatMap(attributes -> attributes.riskGroups().stream())
+        .collect(Collectors.toSet());
   }
 
   public Drains getDrains() {

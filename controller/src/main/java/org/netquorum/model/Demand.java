@@ -2,6 +2,7 @@ package org.netquorum.model;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 
 /** What an application asked for, apart from the bandwidth. Switches are inventory indexes. */
 public record Demand(
@@ -35,6 +36,21 @@ public record Demand(
   /** Returns this demand, followed by its {@link #reverse} if it is bidirectional. */
   public List<Demand> listDirections() {
     return options.bidirectional() ? List.of(this, reverse()) : List.of(this);
+  }
+
+  /**
+   * Returns a directed link that starts at a port of the match that must be an access port, or -1.
+   * An egress there would put unbooked traffic on the link, and an Ethernet selector would take the
+   * packets of all its paths.
+   */
+  public int findAccessPortOnLink(Inventory inventory) {
+    if (match == null) {
+      return -1;
+    }
+    int link = inventory.findLink(destination, match.egressPort());
+    return link < 0 && (isEthernet() || options.bidirectional())
+        ? inventory.findLink(source, match.inPort())
+        : link;
   }
 
   /** Ignores {@code allowOverlap}, which matters only when a reservation is created. */

@@ -50,6 +50,10 @@ public record DemandOptions(
   /** What no path may use. Switches are ids, which outlast a removal from the inventory. */
   public record Exclusions(List<String> switches, List<String> regions, List<String> riskGroups) {
     public static final Exclusions NONE = new Exclusions(List.of(), List.of(), List.of());
+
+    public boolean isEmpty() {
+      return switches.isEmpty() && regions.isEmpty() && riskGroups.isEmpty();
+    }
   }
 
   public DemandOptions withAllowOverlap(boolean value) {
@@ -67,6 +71,11 @@ public record DemandOptions(
         exclusions,
         description,
         tenant);
+  }
+
+  public DemandOptions withExclusions(Exclusions value) {
+    return new DemandOptions(
+        allowOverlap, bidirectional, payload, priority, protection, value, description, tenant);
   }
 
   public DemandOptions withDescription(String value) {

@@ -297,19 +297,6 @@ public sealed class EncodedRecord permits RecordBuffer {
         && hasSameRange(HEADER_LENGTH, other, HEADER_LENGTH, getMatchOffset() - HEADER_LENGTH);
   }
 
-  /** Returns a hash of the traffic that the ingress rule selects. Requires a match. */
-  public final long hashSelector() {
-    int start = getMatchOffset();
-    return hashRange(getSource(), start, start + TrafficMatch.SELECTOR_FIELD_COUNT);
-  }
-
-  /** Returns whether both records, which must have a match, select the same traffic. */
-  public final boolean hasSameSelector(EncodedRecord other) {
-    return getSource() == other.getSource()
-        && hasSameRange(
-            getMatchOffset(), other, other.getMatchOffset(), TrafficMatch.SELECTOR_FIELD_COUNT);
-  }
-
   /** Returns whether both records have the same phase, legs, bandwidth and paths. */
   public final boolean hasSameBookings(EncodedRecord other) {
     int pathsLength = getLength() - getFirstPath();

@@ -15,6 +15,11 @@ record ChangedLinkStates(LinkStateTable view, IntPredicate isExcluded) implement
   }
 
   @Override
+  public int getVerifiedMtuBytes(int directedLink) {
+    return view.getVerifiedMtuBytes(directedLink);
+  }
+
+  @Override
   public long getChangeCount() {
     return view.getChangeCount();
   }

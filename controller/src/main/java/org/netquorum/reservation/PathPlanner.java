@@ -107,6 +107,10 @@ public final class PathPlanner {
     return linkStates.getVerifiedMtuBytes(link);
   }
 
+  public DemandLinks getDemandLinks(Inventory inventory, Demand demand) {
+    return new DemandLinks(linkStates, inventory, demand);
+  }
+
   public PathFinder getPathFinder(Inventory inventory) {
     return pathFinders.apply(inventory);
   }
@@ -137,8 +141,7 @@ public final class PathPlanner {
                 bookings,
                 path,
                 contendedMbps,
-                DrainedLinkStates.excludeDrains(linkStates, bookings.getInventory(), path.demand())
-                    ::getState)
+                getDemandLinks(bookings.getInventory(), path.demand()).getRequestView()::getState)
             : List.of(),
         result instanceof PathResult.NoCapacity ? findBlockingSwitch(bookings, path) : null);
   }
@@ -210,7 +213,8 @@ public final class PathPlanner {
             .apply(inventory)
             .findLinks(
                 createQuery(record.demand(), _ -> true, _ -> false),
-                link -> getLastKnownState(inventory, link));
+                getDemandLinks(inventory, record.demand())
+                    .restrictRestoration(link -> getLastKnownState(inventory, link)));
     if (result.links() != null) {
       return DownReason.NO_CAPACITY;
     }
@@ -248,7 +252,7 @@ public final class PathPlanner {
       IntToLongFunction contendedMbps,
       IntFunction<LinkState> viewStates) {
     IntFunction<LinkState> states =
-        DrainedLinkStates.dampDrains(viewStates, bookings.getInventory(), record.demand());
+        getDemandLinks(bookings.getInventory(), record.demand()).restrictRestoration(viewStates);
     boolean[] excludedFull = {false};
     PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
     SearchResult result =
@@ -280,9 +284,7 @@ public final class PathPlanner {
     PathResult result =
         pathFinders
             .apply(bookings.getInventory())
-            .findPath(
-                query,
-                DrainedLinkStates.excludeDrains(linkStates, bookings.getInventory(), demand));
+            .findPath(query, getDemandLinks(bookings.getInventory(), demand).getRequestView());
     return result instanceof PathResult.NoCapacity(int[] fullLinks)
         ? new PathResult.NoCapacity(Arrays.stream(fullLinks).filter(isAvoided.negate()).toArray())
         : result;
@@ -296,7 +298,11 @@ public final class PathPlanner {
       return null;
     }
     // A switch that refuses rules may also have a learned limit, so only the bandwidth counts.
-    PathQuery query = createQuery(demand, link -> bookings.hasCapacity(link, path), _ -> false);
+    PathQuery query =
+        createQuery(
+            demand,
+            link -> bookings.hasCapacity(link, path),
+            getDemandLinks(inventory, demand)::isRestricted);
     // A switch that leaves barriers unanswered often has stale links too.
     int[] links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
     return links == null

@@ -11,6 +11,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.NewPath;
@@ -175,7 +176,8 @@ final class PathRules {
       }
       switchIndex = inventory.getTarget(link);
     }
-    return links.length > 0
+    return (links.length > 0 || demand.isEthernet())
+        && ExcludedLinks.findFirst(inventory, demand, links) < 0
         && switchIndex == demand.destination()
         && !visitedSwitches.contains(switchIndex)
         && inventory.getPathDelayMicros(links) <= demand.maxDelayMicros();

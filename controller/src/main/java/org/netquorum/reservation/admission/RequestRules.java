@@ -8,7 +8,6 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
@@ -229,15 +228,17 @@ final class RequestRules {
     if (state.findConflictingId(demand) != null) {
       return Outcome.MATCH_CONFLICT;
     }
-    if (demand.options().allowOverlap()
-        && !supportsNestedPrefixes(demand.source())
-        && state.findIdWithNestedPrefix(demand) != null) {
-      if (switchStates.getSwitchState(demand.source()) == SwitchState.REACHABLE) {
-        return Outcome.NESTED_PREFIXES;
-      }
-      // No owner has read the switch's version. If the origin has found a path, one soon will.
-      if (!request.hasRefusal()) {
-        return Outcome.CONFLICT;
+    for (Demand direction : demand.listDirections()) {
+      if (demand.options().allowOverlap()
+          && !supportsNestedPrefixes(direction.source())
+          && state.findIdWithNestedPrefix(direction) != null) {
+        if (switchStates.getSwitchState(direction.source()) == SwitchState.REACHABLE) {
+          return Outcome.NESTED_PREFIXES;
+        }
+        // No owner has read the switch's version. If the origin has found a path, one soon will.
+        if (!request.hasRefusal()) {
+          return Outcome.CONFLICT;
+        }
       }
     }
     if (!isSearchUsable(request) || hasEgressOnLink(demand)) {
@@ -307,7 +308,9 @@ final class RequestRules {
   /** Returns whether the caller waits for a confirmation that the ingress switch can give. */
   private boolean isAwaited(PendingProposal pending, Demand demand) {
     return pending.proposal.getRequest().getWaitsForInstall()
-        && switchStates.getSwitchState(demand.source()) != SwitchState.UNREACHABLE;
+        && demand.listDirections().stream()
+            .noneMatch(direction ->
+                switchStates.getSwitchState(direction.source()) == SwitchState.UNREACHABLE);
   }
 
   private boolean trySearch(
@@ -364,11 +367,10 @@ final class RequestRules {
   }
 
   private boolean hasEgressOnLink(Demand demand) {
-    TrafficMatch match = demand.match();
     Inventory inventory = state.getInventory();
-    return match != null
+    return Integer.compareUnsigned(demand.source(), inventory.getSwitchCount()) < 0
         && Integer.compareUnsigned(demand.destination(), inventory.getSwitchCount()) < 0
-        && inventory.findLink(demand.destination(), match.egressPort()) >= 0;
+        && demand.findAccessPortOnLink(inventory) >= 0;
   }
 
   private boolean hasCurrentInventory(Request request) {

@@ -3,7 +3,6 @@ package org.netquorum.reservation.admission;
 import java.util.List;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
-import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -49,7 +48,9 @@ final class RestorationRules {
     PathVersion path = record.findRenewablePath(change.getRenewedPathRevision());
     if (path != null && pathRules.isValidPath(path.links(), record.demand())) {
       log.addKey(ReservationKeys.hashId(record.id()));
-      log.getWriter().addRenewPath(record.slot(), LegRole.FORWARD_PRIMARY, path.revision());
+      record
+          .legs()
+          .forEach(leg -> log.getWriter().addRenewPath(record.slot(), leg.role(), path.revision()));
       log.endDecision(DecisionCause.SWITCH_FAULT, pending);
     }
   }

@@ -121,7 +121,10 @@ public final class InstallTracker implements ReservationTable.Listener {
     // A confirmation keeps the confirmed path as the first. If a later resize created that path,
     // the ingress may never have used the waiter's.
     return after.confirmedRevision() >= waiter.record.revision()
-        && completeWaiter(waiter, after.paths().getFirst().revision() <= waiter.record.revision());
+        && completeWaiter(
+            waiter,
+            after.legs().stream()
+                .allMatch(leg -> leg.paths().getFirst().revision() <= waiter.record.revision()));
   }
 
   /** A resize to the same bandwidth differs from a reroute in that it adds no path. */
@@ -150,10 +153,12 @@ public final class InstallTracker implements ReservationTable.Listener {
     }
   }
 
-  /** Returns whether the record is released and its ingress switch is unreachable. */
+  /** Returns whether the record is released and one of its ingress switches is unreachable. */
   private boolean isReleaseBlocked(ReservationRecord record) {
     return record.phase() == Phase.RELEASED
-        && switchStates.getSwitchState(record.demand().source()) == SwitchState.UNREACHABLE;
+        && record.demand().listDirections().stream()
+            .anyMatch(direction ->
+                switchStates.getSwitchState(direction.source()) == SwitchState.UNREACHABLE);
   }
 
   private void removeWaiters(int slot, Predicate<Waiter> isComplete) {

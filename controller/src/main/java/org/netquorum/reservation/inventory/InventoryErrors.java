@@ -58,13 +58,17 @@ final class InventoryErrors {
               Reason.OVERLOADED,
               "capacity_mbps %d of the link %s may suffice once a source switch has confirmed a release; retry later"
                   .formatted(capacityMbps, TopologyMerger.describeLink(inventory, link)));
-      case InventoryRefusal.EgressPortInUse(ReservationRecord record) ->
+      case InventoryRefusal.EgressPortInUse(ReservationRecord record, int switchIndex, int port) ->
           Arguments.createError(
-              "a new link uses port %s of switch \"%s\", the match.egress_port of reservation \"%s\""
+              "a new link uses port %s of switch \"%s\", the match.%s of reservation \"%s\""
                   .formatted(
-                      Integer.toUnsignedString(
-                          Objects.requireNonNull(record.demand().match()).egressPort()),
-                      inventory.getSwitch(record.demand().destination()).id(),
+                      Integer.toUnsignedString(port),
+                      inventory.getSwitch(switchIndex).id(),
+                      switchIndex == record.demand().destination()
+                              && port
+                                  == Objects.requireNonNull(record.demand().match()).egressPort()
+                          ? "egress_port"
+                          : "in_port",
                       record.id()));
       case InventoryRefusal.PortInUse(int link) ->
           Arguments.createError(

@@ -15,6 +15,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.TableKind;
+import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -34,6 +35,7 @@ final class RefusalAnalysis {
   private final LinkBookings bookings;
   private final Inventory inventory;
   private final Demand demand;
+  private final DemandLinks demandLinks;
   private final @Nullable String blockingSwitchId;
 
   /** What the source or destination lacked at the refusal. */
@@ -49,6 +51,7 @@ final class RefusalAnalysis {
     bookings = search.bookings();
     inventory = bookings.getInventory();
     demand = search.demand();
+    demandLinks = planner.getDemandLinks(inventory, demand);
     SwitchShortage shortage = findEndpointShortage(search.bandwidthMbps());
     endpointShortage = shortage == null ? null : shortage.describe(bookings);
     transitShortage = findTransitShortage(plan);
@@ -107,7 +110,7 @@ final class RefusalAnalysis {
         findLinks(
             Long.MAX_VALUE,
             _ -> true,
-            link -> isDrained(link) ? LinkState.DOWN : planner.getLinkState(link));
+            link -> demandLinks.isRestricted(link) ? LinkState.DOWN : planner.getLinkState(link));
     int[] shortest = findLinks(Long.MAX_VALUE, _ -> true, _ -> LinkState.UP);
     if (shortest == null) {
       return createNoPathError("no links of the inventory connect them");
@@ -157,15 +160,13 @@ final class RefusalAnalysis {
               case DOWN -> describeLink(link) + " is down";
               case SUSPECT -> describeLink(link) + " loses its probes";
               default ->
-                  isDrained(link) ? describeLink(link) + " or a switch of it is drained" : "";
+                  demandLinks.isRestricted(link)
+                      ? describeLink(link) + " " + demandLinks.describeRestriction(link)
+                      : "";
             })
         .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse(null);
-  }
-
-  private boolean isDrained(int link) {
-    return inventory.getDrains().containsLink(link, demand.source(), demand.destination());
   }
 
   private ApiException explainMissingCapacity() {
@@ -259,7 +260,7 @@ final class RefusalAnalysis {
     return findLinks(
         demand.maxDelayMicros(),
         link -> bookings.hasCapacity(link, path),
-        link -> isDrained(link) ? LinkState.DOWN : planner.getOptimisticState(link));
+        link -> demandLinks.isRestricted(link) ? LinkState.DOWN : planner.getOptimisticState(link));
   }
 
   /**
@@ -283,7 +284,7 @@ final class RefusalAnalysis {
   private int @Nullable [] findPathAvoiding(IntSet links) {
     return findLinks(
         demand.maxDelayMicros(),
-        link -> !links.contains(link) && !isDrained(link),
+        link -> !links.contains(link) && !demandLinks.isRestricted(link),
         planner::getLinkState);
   }
 

@@ -28,24 +28,16 @@ final class WriteErrors {
       case MATCH_IN_USE ->
           new ApiException(
               Reason.ALREADY_EXISTS,
-              "the match of %s equals that of %s on the same source"
+              "the match of %s equals that of %s on the same switch"
                   .formatted(id, describeMatchHolder(request, state, state::findIdWithSameMatch)));
       case MATCH_CONFLICT ->
           new ApiException(
               Reason.MATCH_CONFLICT,
-              "the match of %s overlaps that of %s on the same source; use a disjoint match, or set allow_overlap"
+              "the match of %s overlaps that of %s on the same switch; use a disjoint match, or set allow_overlap if neither has payload ETHERNET"
                   .formatted(
                       id,
                       describeMatchHolder(request, state, state.getState()::findConflictingId)));
-      case NESTED_PREFIXES ->
-          new ApiException(
-              Reason.MATCH_CONFLICT,
-              ("the prefixes of %s overlap those of %s, and switch \"%s\" is not known to forward such matches"
-                      + " correctly (WRONG-55); it needs Open vSwitch 3.5, or supports_overlapping_prefixes in the inventory")
-                  .formatted(
-                      id,
-                      describeMatchHolder(request, state, state.getState()::findIdWithNestedPrefix),
-                      Objects.requireNonNull(request.endpoints()).source()));
+      case NESTED_PREFIXES -> createNestedPrefixError(id, request, state);
       case NO_PATH -> new ApiException(Reason.NO_PATH, "there was no path for " + id);
       case NO_CAPACITY ->
           new ApiException(
@@ -158,6 +150,29 @@ final class WriteErrors {
 
   private static ApiException createOverloadError(String cause) {
     return new ApiException(Reason.OVERLOADED, cause + "; retry later");
+  }
+
+  private static ApiException createNestedPrefixError(
+      String id, WriteRequest request, ReservationStateMachine state) {
+    WriteRequest.Endpoints endpoints = Objects.requireNonNull(request.endpoints());
+    Function<Demand, @Nullable String> findHolderId =
+        demand ->
+            demand.listDirections().stream()
+                .map(state.getState()::findIdWithNestedPrefix)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    return new ApiException(
+        Reason.MATCH_CONFLICT,
+        ("the prefixes of %s overlap those of %s, and switch \"%s\"%s is not known to forward such matches"
+                + " correctly (WRONG-55); it needs Open vSwitch 3.5, or supports_overlapping_prefixes in the inventory")
+            .formatted(
+                id,
+                describeMatchHolder(request, state, findHolderId),
+                endpoints.source(),
+                endpoints.options().bidirectional()
+                    ? " or \"" + endpoints.destination() + "\""
+                    : ""));
   }
 
   private static String formatRequestId(WriteRequest request) {

@@ -11,6 +11,7 @@ import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.runtime.WorkClass;
@@ -116,7 +117,7 @@ public record WriteRequest(
     return match == null
         ? key
         : ReservationKeys.hashValues(
-            key,
+            match.egressVlan() == 0 ? key : ReservationKeys.hashValues(key, match.egressVlan()),
             match.inPort(),
             match.vlan(),
             match.sourceAddress(),
@@ -148,6 +149,7 @@ public record WriteRequest(
      */
     public void checkPorts(Inventory inventory, SwitchStateTable switchStates) {
       checkEgressPort(inventory);
+      ExcludedLinks.checkNames(inventory, resolve(inventory));
       if (match != null) {
         checkPortNumber("in_port", match.inPort(), source, inventory, switchStates);
         checkPortNumber("egress_port", match.egressPort(), destination, inventory, switchStates);
@@ -173,10 +175,17 @@ public record WriteRequest(
      * unbooked traffic, which an ingress rule of the next switch could select.
      */
     private void checkEgressPort(Inventory inventory) {
-      if (match != null && hasEgressOnLink(inventory)) {
+      int link = resolve(inventory).findAccessPortOnLink(inventory);
+      if (match != null && link >= 0) {
+        String switchId = inventory.getSwitch(inventory.getSource(link)).id();
+        int port = inventory.getSourcePort(link);
+        boolean isEgress = switchId.equals(destination) && port == match.egressPort();
         throw Arguments.createError(
-            "match.egress_port %s must be an access port, but belongs to a link of switch \"%s\""
-                .formatted(Integer.toUnsignedString(match.egressPort()), destination));
+            "match.%s %s must be an access port, but belongs to a link of switch \"%s\""
+                .formatted(
+                    isEgress ? "egress_port" : "in_port",
+                    Integer.toUnsignedString(port),
+                    switchId));
       }
     }
 
@@ -196,14 +205,14 @@ public record WriteRequest(
     public @Nullable Demand findDemand(Inventory inventory) {
       int sourceIndex = inventory.findSwitch(source);
       int destinationIndex = inventory.findSwitch(destination);
-      return sourceIndex < 0 || destinationIndex < 0 || hasEgressOnLink(inventory)
-          ? null
-          : new Demand(sourceIndex, destinationIndex, maxDelayMicros, match, options);
-    }
-
-    private boolean hasEgressOnLink(Inventory inventory) {
-      return match != null
-          && inventory.findLink(inventory.findSwitch(destination), match.egressPort()) >= 0;
+      if (sourceIndex < 0 || destinationIndex < 0) {
+        return null;
+      }
+      Demand demand = new Demand(sourceIndex, destinationIndex, maxDelayMicros, match, options);
+      return demand.findAccessPortOnLink(inventory) < 0
+              && ExcludedLinks.describeWrongName(inventory, demand) == null
+          ? demand
+          : null;
     }
 
     private static int resolveSwitch(Inventory inventory, String field, String id) {

@@ -13,6 +13,7 @@ import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Route;
 
@@ -20,7 +21,7 @@ import org.netquorum.reservation.wire.Route;
  * Selects the working paths that should move, and paces their moves. A path moves
  *
  * <ul>
- *   <li>off a drained link or switch;
+ *   <li>off a drained link or switch, and off a link that has become unsuitable;
  *   <li>to a clearly better route, which a {@link ReturnSweep} finds after a repair;
  *   <li>off a <em>blocking link</em>, a full one that keeps a record down, to less delay;
  *   <li>from a detour to fewer hops, while the memory for reservations is nearly full.
@@ -167,15 +168,19 @@ final class Reoptimizer {
         || pathHealth.freesBlockingLink(record, route, blockingLinks::get)) {
       return true;
     }
-    boolean leavesDrain = drains.crossesFurtherDrain(path.links(), links);
-    if (!leavesDrain && !isClearlyBetter(links, path.links())) {
+    var demandLinks =
+        new DemandLinks(pathHealth.getLinkStates(), state.getInventory(), record.demand());
+    boolean mustMove =
+        drains.crossesFurtherDrain(path.links(), links)
+            || Arrays.stream(path.links()).anyMatch(demandLinks::isUnsuitable);
+    if (!mustMove && !isClearlyBetter(links, path.links())) {
       return false;
     }
     // The move can lose a race, free a link that another path needs, or have to wait.
     sweep.requestSweep(nowNanos);
     return record.isConfirmed()
         && pathHealth.isStable(route)
-        && (leavesDrain
+        && (mustMove
             || Arrays.stream(links)
                 .filter(recentlyFailedLinks::containsLink)
                 .allMatch(link -> Ints.contains(path.links(), link)));

@@ -29,7 +29,8 @@ public sealed interface InventoryRefusal {
   record ReleaseUnconfirmed(int directedLink, long capacityMbps) implements InventoryRefusal {}
 
   /** An added link would use the egress port of {@code record}. */
-  record EgressPortInUse(ReservationRecord record) implements InventoryRefusal {}
+  record EgressPortInUse(ReservationRecord record, int switchIndex, int port)
+      implements InventoryRefusal {}
 
   /** An added link would use the source port of a removed link whose paths are not all retired. */
   record PortInUse(int removedLink) implements InventoryRefusal {}

@@ -87,15 +87,16 @@ final class InventoryRules {
   private @Nullable InventoryRefusal checkEgressPorts() {
     BitSet slots = new BitSet();
     linkedSwitches.stream()
-        .forEach(switchIndex -> state.getIndex().forEachToSwitch(switchIndex, slots::set));
+        .forEach(switchIndex -> {
+          state.getIndex().forEachFromSwitch(switchIndex, slots::set);
+          state.getIndex().forEachToSwitch(switchIndex, slots::set);
+        });
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
-      int link =
-          record.hasMatch()
-              ? inventory.findLink(record.getDestination(), record.getEgressPort())
-              : -1;
+      int link = record.hasMatch() ? record.decodeDemand().findAccessPortOnLink(inventory) : -1;
       if (link >= 0 && isAdded(link)) {
-        return new InventoryRefusal.EgressPortInUse(record.decode());
+        return new InventoryRefusal.EgressPortInUse(
+            record.decode(), inventory.getSource(link), inventory.getSourcePort(link));
       }
     }
     return null;

@@ -4,16 +4,19 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntPredicate;
+import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.state.MatchTrie.Pattern;
 
 /**
- * The matches of the unreleased records, by source switch. Two matches <em>overlap</em> if a packet
- * can satisfy both. They have <em>nested prefixes</em> if they overlap and differ in the length of
- * a prefix, where an omitted prefix has length 0.
+ * The matches of the unreleased records, by ingress switch. Two matches <em>overlap</em> if a
+ * packet can satisfy both. They have <em>nested prefixes</em> if they overlap and differ in the
+ * length of a prefix, where an omitted prefix has length 0.
  */
 final class MatchIndex {
+  private static final MatchTrie EMPTY_TRIE = new MatchTrie();
+
   private final Int2ObjectOpenHashMap<MatchTrie> triesBySwitch = new Int2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap nestedPairCounts = new Int2LongOpenHashMap();
   private final int[] fields = new int[TrafficMatch.FIELD_COUNT];
@@ -22,10 +25,15 @@ final class MatchIndex {
 
   private final class NestedPrefixCounter extends MatchTrie.Visitor {
     int count;
+    int equalSlot;
 
     @Override
     boolean visitOverlap(Pattern other, int slot) {
       count += other.addressMask == pattern.addressMask ? 0 : 1;
+      if (other.addressMask == pattern.addressMask
+          && other.portAndVlanMask == pattern.portAndVlanMask) {
+        equalSlot = slot;
+      }
       return true;
     }
   }
@@ -78,27 +86,51 @@ final class MatchIndex {
     return finder.foundSlot;
   }
 
-  void addRecord(EncodedRecord record) {
-    MatchTrie trie = countNestedPairs(record, 1);
-    trie.add(pattern, record.getSlot());
+  /** Returns the slot of the match that equals {@code match} in its selector, or -1. */
+  int findEqual(int switchIndex, TrafficMatch match) {
+    setPattern(match.toFields());
+    visitOverlaps(triesBySwitch.getOrDefault(switchIndex, EMPTY_TRIE));
+    return counter.equalSlot;
+  }
+
+  /** Returns the slot of an equal match, which must not exist, or -1. */
+  int addRecord(EncodedRecord record) {
+    int equalSlot = RecordStore.NO_SLOT;
+    for (int direction = 0; direction < (record.isBidirectional() ? 2 : 1); direction++) {
+      countNestedPairs(record, direction == 1, 1).add(pattern, record.getSlot());
+      equalSlot = Math.max(equalSlot, counter.equalSlot);
+    }
+    return equalSlot;
   }
 
   void removeRecord(EncodedRecord record) {
-    MatchTrie trie = countNestedPairs(record, -1);
-    trie.remove(pattern, record.getSlot());
+    for (int direction = 0; direction < (record.isBidirectional() ? 2 : 1); direction++) {
+      countNestedPairs(record, direction == 1, -1).remove(pattern, record.getSlot());
+    }
   }
 
-  /** Returns the trie of the record's source, and leaves its match in {@link #pattern}. */
-  private MatchTrie countNestedPairs(EncodedRecord record, int sign) {
+  /** Returns the trie of that direction's ingress, and leaves its match in {@link #pattern}. */
+  private MatchTrie countNestedPairs(EncodedRecord record, boolean isReverse, int sign) {
     record.copyMatchFields(fields);
-    setPattern(fields);
-    MatchTrie trie = triesBySwitch.computeIfAbsent(record.getSource(), _ -> new MatchTrie());
-    counter.count = 0;
-    trie.visitOverlaps(pattern, counter);
+    setPattern(
+        isReverse
+            ? TrafficMatch.fromFields(fields, 0)
+                .reverse(record.isEthernet() ? Payload.ETHERNET : Payload.IPV4)
+                .toFields()
+            : fields);
+    int switchIndex = isReverse ? record.getDestination() : record.getSource();
+    MatchTrie trie = triesBySwitch.computeIfAbsent(switchIndex, _ -> new MatchTrie());
+    visitOverlaps(trie);
     if (counter.count > 0) {
-      addNestedPairs(record.getSource(), sign * counter.count);
+      addNestedPairs(switchIndex, sign * counter.count);
     }
     return trie;
+  }
+
+  private void visitOverlaps(MatchTrie trie) {
+    counter.count = 0;
+    counter.equalSlot = RecordStore.NO_SLOT;
+    trie.visitOverlaps(pattern, counter);
   }
 
   private synchronized void addNestedPairs(int switchIndex, int count) {

@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -17,7 +16,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationIndex;
@@ -51,9 +49,8 @@ final class RecordStore {
 
   private final RecordPages records;
 
-  // Released records are in neither index.
+  // Released records are not in this index.
   private final HashIndex slotsById;
-  private final HashIndex slotsBySelector;
 
   private final Long2IntOpenHashMap releasedSlotByRevision;
   private final BitSet usedSlots = new BitSet();
@@ -79,7 +76,6 @@ final class RecordStore {
     index = new ReservationIndex();
 
     slotsById = new HashIndex();
-    slotsBySelector = new HashIndex();
     releasedSlotByRevision = new Long2IntOpenHashMap(1024);
     bookings = new LinkBookings(Inventory.EMPTY, null, linkLabelCount);
   }
@@ -99,7 +95,6 @@ final class RecordStore {
     index = original.index.copy();
 
     slotsById = original.slotsById.copy();
-    slotsBySelector = original.slotsBySelector.copy();
     releasedSlotByRevision = original.releasedSlotByRevision.clone();
     usedSlots.or(original.usedSlots);
     awaitedSlots.or(original.awaitedSlots);
@@ -133,7 +128,7 @@ final class RecordStore {
                 IntArrayList.toList(
                     sourceRecords.stream()
                         .flatMap(record -> record.paths().stream())
-                        .filter(path -> path.segments() == null)
+                        .filter(path -> path.segments() == null && path.links().length > 0)
                         .mapToInt(path -> path.labels()[0])),
                 // A confirmation shows that the switch was reconciled since its return.
                 sourceRecords.stream().allMatch(record -> record.confirmedRevision() == 0)));
@@ -232,16 +227,6 @@ final class RecordStore {
 
   @Nullable ReservationRecord findRecord(String id) {
     return getRecord(findSlot(id));
-  }
-
-  @Nullable String findIdWithSameMatch(Demand demand) {
-    if (demand.match() == null) {
-      return null;
-    }
-    lookupKey.startRecord(0, 0, demand.source(), 0, 0, 0);
-    lookupKey.appendMatch(demand.match().toFields());
-    int slot = findSlotWithSameSelector(lookupKey.hashSelector(), lookupKey);
-    return slot == NO_SLOT ? null : viewCandidate(slot).decodeId();
   }
 
   /** Returns the record that decision {@code sequence} released, unless that is confirmed. */
@@ -384,10 +369,7 @@ final class RecordStore {
     requireNoSlot(findSlotWithSameId(idHash, record), "id", record);
     slotsById.add(idHash, record.getSlot());
     if (record.hasMatch()) {
-      long selectorHash = record.hashSelector();
-      requireNoSlot(findSlotWithSameSelector(selectorHash, record), "match", record);
-      slotsBySelector.add(selectorHash, record.getSlot());
-      matches.addRecord(record);
+      requireNoSlot(matches.addRecord(record), "match", record);
     }
   }
 
@@ -401,29 +383,16 @@ final class RecordStore {
   private void removeFromIndexes(EncodedRecord record) {
     slotsById.remove(record.hashId(), record.getSlot());
     if (record.hasMatch()) {
-      slotsBySelector.remove(record.hashSelector(), record.getSlot());
       matches.removeRecord(record);
     }
   }
 
   private int findSlotWithSameId(long hash, EncodedRecord key) {
-    return findSlot(slotsById, hash, key, EncodedRecord::hasSameId);
-  }
-
-  private int findSlotWithSameSelector(long hash, EncodedRecord key) {
-    return findSlot(slotsBySelector, hash, key, EncodedRecord::hasSameSelector);
-  }
-
-  private int findSlot(
-      HashIndex slots,
-      long hash,
-      EncodedRecord key,
-      BiPredicate<EncodedRecord, EncodedRecord> isEqual) {
-    for (int bucket = slots.findFirst(hash);
+    for (int bucket = slotsById.findFirst(hash);
         bucket != HashIndex.NONE;
-        bucket = slots.findNext(hash, bucket)) {
-      if (isEqual.test(key, viewCandidate(slots.getValue(bucket)))) {
-        return slots.getValue(bucket);
+        bucket = slotsById.findNext(hash, bucket)) {
+      if (key.hasSameId(viewCandidate(slotsById.getValue(bucket)))) {
+        return slotsById.getValue(bucket);
       }
     }
     return NO_SLOT;
@@ -462,11 +431,13 @@ final class RecordStore {
     return labels;
   }
 
-  /** Returns the records whose source is one of {@code switches}, in slot order. */
+  /** Returns the directions of records whose ingress is one of {@code switches}, in slot order. */
   List<ReservationRecord> findRecordsFrom(List<Integer> switches) {
-    BitSet slots = new BitSet();
-    switches.forEach(switchIndex -> index.forEachFromSwitch(switchIndex, slots::set));
-    return slots.stream().mapToObj(slot -> viewCandidate(slot).decode()).toList();
+    return findEndpointSlots(switches).stream()
+        .mapToObj(slot -> viewCandidate(slot).decode())
+        .flatMap(record -> record.listDirections().stream())
+        .filter(direction -> switches.contains(direction.demand().source()))
+        .toList();
   }
 
   /** Returns the slots of the records that start or end at one of {@code switches}. */

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
@@ -235,29 +237,50 @@ public final class ReplicaState {
     return store.findRecord(id);
   }
 
-  /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
+  /** Returns the id of a reservation that selects the same traffic as a direction of the demand. */
   public @Nullable String findIdWithSameMatch(Demand demand) {
-    return store.findIdWithSameMatch(demand);
+    return findIdAtAnyIngress(
+        demand,
+        (switchIndex, match) -> {
+          int slot = store.matches.findEqual(switchIndex, match);
+          return slot != RecordStore.NO_SLOT && isEthernet(slot) == demand.isEthernet()
+              ? slot
+              : RecordStore.NO_SLOT;
+        });
   }
 
   /**
-   * Returns the id of a reservation whose match overlaps that of {@code demand}. If the demand
-   * allows overlaps, only those of other tenants count.
+   * Returns the id of a reservation whose match overlaps that of a direction of {@code demand}. If
+   * the demand allows overlaps, only Ethernet services and those of other tenants count.
    */
   public @Nullable String findConflictingId(Demand demand) {
-    TrafficMatch match = demand.match();
-    return match == null
-        ? null
-        : decodeId(
-            store.matches.findOverlap(
-                demand.source(),
-                match,
-                slot ->
-                    !demand.options().allowOverlap()
-                        || !hasTenant(slot, demand.options().tenant())));
+    IntPredicate conflicts =
+        slot ->
+            !demand.options().allowOverlap()
+                || demand.isEthernet()
+                || isEthernet(slot)
+                || !hasTenant(slot, demand.options().tenant());
+    return findIdAtAnyIngress(
+        demand, (switchIndex, match) -> store.matches.findOverlap(switchIndex, match, conflicts));
   }
 
-  /** Returns the id of a reservation whose match has nested prefixes with that of the demand. */
+  private @Nullable String findIdAtAnyIngress(
+      Demand demand, ToIntBiFunction<Integer, TrafficMatch> findSlot) {
+    for (Demand direction : demand.listDirections()) {
+      TrafficMatch match = direction.match();
+      String id = match == null ? null : decodeId(findSlot.applyAsInt(direction.source(), match));
+      if (id != null) {
+        return id;
+      }
+    }
+    return null;
+  }
+
+  private boolean isEthernet(int slot) {
+    return Objects.requireNonNull(viewRecord(slot)).isEthernet();
+  }
+
+  /** Returns the id of a reservation whose match has nested prefixes with one at the source. */
   public @Nullable String findIdWithNestedPrefix(Demand demand) {
     TrafficMatch match = demand.match();
     return match == null ? null : decodeId(store.matches.findNestedPrefix(demand.source(), match));

@@ -252,7 +252,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   /** Returns the id of the reservation that selects the same traffic as {@code demand}. */
   public @Nullable String findIdWithSameMatch(Demand demand) {
-    return state.store.findIdWithSameMatch(demand);
+    return state.findIdWithSameMatch(demand);
   }
 
   /** Returns the record that decision {@code sequence} released, unless that is confirmed. */

@@ -1,21 +1,16 @@
 package org.netquorum.server.service;
 
 import io.grpc.Context;
-import java.net.Inet4Address;
-import java.nio.ByteBuffer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Exclusions;
 import org.netquorum.api.ListReservationsRequest;
-import org.netquorum.api.Match;
-import org.netquorum.api.Payload;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.ReservationIndex;
-import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.WriteRequest;
@@ -30,27 +25,14 @@ final class RequestParser {
   private static final long MAX_BANDWIDTH_MBPS = 4_000_000;
 
   private static final int MAX_DESCRIPTION_BYTES = 1024;
-
-  private static final Pattern PREFIX =
-      Pattern.compile(
-          "((?:(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)(?:\\.(?=\\d)|(?=/|$))){4})(?:/(3[0-2]|[12]?\\d))?");
-
-  private record Prefix(int address, int length) {}
+  private static final int MAX_EXCLUDED_COUNT = 64;
 
   private RequestParser() {}
 
   static WriteRequest parseReserve(ReserveRequest request) {
-    refuseUnsupported("bidirectional", request.getBidirectional());
-    refuseUnsupported("payload ETHERNET", request.getPayloadValue() > Payload.IPV4_VALUE);
-    refuseUnsupported("match.egress_vlan", request.getMatch().hasEgressVlan());
     refuseUnsupported("priority", request.hasPriority());
-    refuseUnsupported("exclude", request.hasExclude());
     Arguments.checkName("source", request.getSource());
     Arguments.checkName("destination", request.getDestination());
-    if (request.getSource().equals(request.getDestination())) {
-      throw Arguments.createError(
-          "destination \"" + request.getDestination() + "\" equals the source");
-    }
     long maxDelayMicros =
         Arguments.checkRange("max_delay_us", request.getMaxDelayUs(), 1, Long.MAX_VALUE);
     WriteRequest.Endpoints endpoints =
@@ -58,8 +40,10 @@ final class RequestParser {
             request.getSource(),
             request.getDestination(),
             maxDelayMicros,
-            request.hasMatch() ? parseMatch(request.getMatch()) : null,
+            MatchParser.parseMatch(request),
             DemandOptions.DEFAULT
+                .withService(request.getBidirectional(), MatchParser.parsePayload(request))
+                .withExclusions(parseExclusions(request.getExclude()))
                 .withAllowOverlap(request.getAllowOverlap())
                 .withDescription(parseDescription(request)));
     return createWrite(
@@ -146,6 +130,22 @@ final class RequestParser {
     }
   }
 
+  private static DemandOptions.Exclusions parseExclusions(Exclusions exclude) {
+    return new DemandOptions.Exclusions(
+        parseNames("exclude.switches", exclude.getSwitchesList()),
+        parseNames("exclude.regions", exclude.getRegionsList()),
+        parseNames("exclude.risk_groups", exclude.getRiskGroupsList()));
+  }
+
+  private static List<String> parseNames(String field, List<String> names) {
+    Arguments.checkRange(field + ": the count", names.size(), 0, MAX_EXCLUDED_COUNT);
+    return names.stream()
+        .map(name -> Arguments.checkName(field, name))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   private static String parseDescription(ReserveRequest request) {
     int byteCount = request.getDescriptionBytes().size();
     if (byteCount > MAX_DESCRIPTION_BYTES) {
@@ -187,49 +187,5 @@ final class RequestParser {
         cancelRequestId,
         waitFor != ReservationState.COMMITTED,
         Context.current()::isCancelled);
-  }
-
-  private static TrafficMatch parseMatch(Match match) {
-    Arguments.checkRange(
-        "match.in_port", Integer.toUnsignedLong(match.getInPort()), 0, Arguments.MAX_PORT);
-    Arguments.checkRange(
-        "match.egress_port", Integer.toUnsignedLong(match.getEgressPort()), 0, Arguments.MAX_PORT);
-    Arguments.checkRange("match.vlan", Integer.toUnsignedLong(match.getVlan()), 0, 4094);
-    Prefix source = parsePrefix("match.ipv4_source", match.getIpv4Source());
-    Prefix destination = parsePrefix("match.ipv4_destination", match.getIpv4Destination());
-    if (match.getInPort() == 0
-        && match.getVlan() == 0
-        && match.getIpv4Source().isEmpty()
-        && match.getIpv4Destination().isEmpty()) {
-      throw Arguments.createError(
-          "match needs in_port, vlan, ipv4_source or ipv4_destination; to select all IPv4 traffic"
-              + " from every port, set ipv4_destination to \"0.0.0.0/0\"");
-    }
-    return new TrafficMatch(
-        match.getInPort(),
-        match.getVlan(),
-        source.address(),
-        source.length(),
-        destination.address(),
-        destination.length(),
-        match.getEgressPort());
-  }
-
-  private static Prefix parsePrefix(String field, String text) {
-    if (text.isEmpty()) {
-      return new Prefix(0, 0);
-    }
-    Matcher matcher = PREFIX.matcher(text);
-    if (!matcher.matches()) {
-      throw Arguments.createError(
-          field + " \"" + text + "\" must be an IPv4 address or a prefix such as 10.1.0.0/16");
-    }
-    int address = ByteBuffer.wrap(Inet4Address.ofLiteral(matcher.group(1)).getAddress()).getInt();
-    int length = matcher.group(2) == null ? 32 : Integer.parseInt(matcher.group(2));
-    if (length < 32 && address << length != 0) {
-      throw Arguments.createError(
-          field + " \"" + text + "\" has address bits set beyond its prefix length");
-    }
-    return new Prefix(address, length);
   }
 }

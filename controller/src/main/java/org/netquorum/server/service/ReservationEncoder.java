@@ -8,10 +8,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Match;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
@@ -58,6 +60,8 @@ public final class ReservationEncoder {
             .setRevision(record.revision())
             .setAllowOverlap(demand.options().allowOverlap())
             .setDescription(demand.options().description())
+            .setBidirectional(demand.options().bidirectional())
+            .setPayload(demand.isEthernet() ? Payload.ETHERNET : Payload.IPV4)
             .setDownReason(encodeDownReason(record.downReason()))
             .setChangedAt(
                 record.changedAtMillis() == 0
@@ -69,8 +73,19 @@ public final class ReservationEncoder {
                     .findFaults());
     if (match == null) {
       reservation.setBindingLabel(record.bindingLabel());
+      reservation.setReverseBindingLabel(record.reverseBindingLabel());
+    } else if (demand.isEthernet()) {
+      reservation.setMatch(encodeMatch(match).toBuilder().setEgressVlan(match.egressVlan()));
     } else {
       reservation.setMatch(encodeMatch(match));
+    }
+    DemandOptions.Exclusions exclusions = demand.options().exclusions();
+    if (!exclusions.isEmpty()) {
+      reservation
+          .getExcludeBuilder()
+          .addAllSwitches(exclusions.switches())
+          .addAllRegions(exclusions.regions())
+          .addAllRiskGroups(exclusions.riskGroups());
     }
     PathVersion path = record.getCurrentPath();
     if (path == null) {

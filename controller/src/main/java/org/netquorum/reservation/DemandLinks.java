@@ -1,0 +1,85 @@
+package org.netquorum.reservation;
+
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.SegmentStack;
+import org.netquorum.reservation.state.ExcludedLinks;
+
+/**
+ * The links that one demand may use. A link is <em>unsuitable</em> if the demand excludes it, or if
+ * it drops the demand's full-size frames. Callable from any thread.
+ */
+public final class DemandLinks {
+  private final LinkStateTable view;
+  private final Drains drains;
+  private final Demand demand;
+  private final IntPredicate isExcluded;
+  private final boolean isUnrestricted;
+
+  public DemandLinks(LinkStateTable view, Inventory inventory, Demand demand) {
+    this.view = view;
+    this.demand = demand;
+    drains = inventory.getDrains();
+    isExcluded = ExcludedLinks.createTest(inventory, demand);
+    isUnrestricted =
+        drains.isEmpty() && !demand.isEthernet() && demand.options().exclusions().isEmpty();
+  }
+
+  public boolean isUnsuitable(int link) {
+    return isExcluded.test(link) || hasSmallMtu(link);
+  }
+
+  /** Only a link that is known to work has a known MTU. IPv4 can do with one label. */
+  private boolean hasSmallMtu(int link) {
+    if (!demand.isEthernet()
+        || view.getVerifiedMtuBytes(link)
+            >= SegmentStack.getRequiredMtuBytes(demand.options().payload())) {
+      return false;
+    }
+    LinkState state = view.getReportedState(link);
+    return state == LinkState.UP || state == LinkState.DAMPED;
+  }
+
+  private boolean isDrained(int link) {
+    return drains.containsLink(link, demand.source(), demand.destination());
+  }
+
+  /** Returns why a request cannot use {@code link} although it may be up, or null. */
+  public @Nullable String describeRestriction(int link) {
+    if (isExcluded.test(link)) {
+      return "is covered by exclude";
+    }
+    if (hasSmallMtu(link)) {
+      return "has an MTU below %d, which payload ETHERNET needs"
+          .formatted(SegmentStack.getRequiredMtuBytes(demand.options().payload()));
+    }
+    return isDrained(link) ? "or a switch of it is drained" : null;
+  }
+
+  /** A request gets no drained link either, since the maintenance would break its path. */
+  public boolean isRestricted(int link) {
+    return isUnsuitable(link) || isDrained(link);
+  }
+
+  /** Returns the view with the restricted links down. */
+  public LinkStateTable getRequestView() {
+    return isUnrestricted ? view : new ChangedLinkStates(view, this::isRestricted);
+  }
+
+  /** An existing reservation uses as few drained links as it can, like damped ones. */
+  public IntFunction<LinkState> restrictRestoration(IntFunction<LinkState> states) {
+    if (isUnrestricted) {
+      return states;
+    }
+    return link -> {
+      LinkState state = isUnsuitable(link) ? LinkState.DOWN : states.apply(link);
+      return state == LinkState.UP && isDrained(link) ? LinkState.DAMPED : state;
+    };
+  }
+}
