@@ -17,9 +17,14 @@ These were reasoned about, not measured.
 
 ## A label under a binding label
 
-A binding rule matches any stack depth, and adding `bos=1` would change the key of every stored rule. A host can thus send `[binding, X]`. On a per-hop path that becomes `[link label, X]` on a link,
+A binding rule used to match any stack depth, so a host could send `[binding, X]`. On a per-hop path that becomes `[link label, X]` on a link,
 which looks like a segment with the service label X. The first design gave link labels and segment labels one range, so this would have reached any customer's port.
-Segment labels now start at 2^19, above the link labels. On a segment path the service label is not at the bottom, and matches nothing. `RuleFormTest` has all three cases.
+Segment labels therefore start at 2^19, above the link labels.
+
+I took that for enough, and avoided `bos=1` because it changes the key of every stored rule. The simulator showed the converse: segment labels and binding labels now share a range, and a stack that arrives
+on a port without a segment entry, such as a removed link that is still cabled, entered the reservation whose binding label equalled its top label.
+Binding rules now match `bos=1`, at a priority of their own, so the conversion that exists for the IPv4 rules of 0.1.0 replaces the old ones: add, then delete.
+The disjoint ranges still protect a full table, where an old rule stays.
 
 ## No TTL
 

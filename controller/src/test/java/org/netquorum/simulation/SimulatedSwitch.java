@@ -19,6 +19,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -387,7 +388,8 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         if (command instanceof AddRule(FlowRule rule)
             && rule.isDropRule()
             && error.equals(TABLE_FULL)) {
-          dropRuleRefusalNanos.put(rule.match(), deployment.getNanos());
+          dropRuleRefusalNanos.put(
+              Pipeline.getReservationMatch(rule.getKey()), deployment.getNanos());
         }
         sendReply(xid, error);
       }

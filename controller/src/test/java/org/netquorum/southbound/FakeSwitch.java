@@ -14,6 +14,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.ControllerMessage.RoleRequest;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
@@ -112,10 +113,11 @@ public final class FakeSwitch implements SwitchTables.Device {
     this.fixture = fixture;
     this.index = index;
     tables = new SwitchTables(fixture.events, this);
-    rules = TableViews.viewRulesByMatch(tables, FlowMatch::getPriority);
+    rules = TableViews.viewRulesByMatch(tables, Pipeline::getKey);
     legacyRules =
         TableViews.viewRulesByMatch(
-            tables, match -> match.isMpls() ? -1 : match.getLegacyPriority());
+            tables,
+            match -> new FlowKey(0, match.isMpls() ? -1 : match.getLegacyPriority(), match));
     meterRates = TableViews.viewMeterRates(tables);
     meterBursts = TableViews.viewMeterBursts(tables);
     foreignMeterIds =

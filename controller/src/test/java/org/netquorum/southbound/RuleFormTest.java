@@ -220,13 +220,13 @@ class RuleFormTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,3", "3,0"})
-  void labelUnderABindingLabelIsNeverDelivered(int labelCount, int droppingIndex) {
+  @ValueSource(ints = {1, 2, 3})
+  void stackWhoseTopEqualsABindingLabelIsDropped(int labelCount) {
     createSwitches(Dialect.OPEN_VSWITCH);
     addPath(IPV4_MATCH, 2, 0);
     addPath(FlowMatch.ofLabel(0, BINDING_LABEL), labelCount, 0);
     Packet stack = createFrame(0).pushLabel(SERVICE_LABEL).pushLabel(BINDING_LABEL);
-    assertEquals("dropped at " + droppingIndex, forwardFrame(0, stack));
+    assertEquals("dropped at 0", forwardFrame(0, stack));
   }
 
   @ParameterizedTest

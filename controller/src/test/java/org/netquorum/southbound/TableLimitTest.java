@@ -23,6 +23,7 @@ import org.netquorum.reservation.wire.StoredSwitchAttributes;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TestRules;
 
@@ -262,7 +263,7 @@ class TableLimitTest {
     target.restart();
     limitTable(TableKind.RULES, 5);
     for (int label = 100; label < 105; label++) {
-      target.tables.putRule(TestRules.PIPELINE.createHopRule(2, label, 1, label, 3));
+      target.tables.putRule(TestRules.createRule(FlowMatch.ofLabel(2, label), 1, 0, label, 3));
     }
     fixture.connectAll();
     fixture.events.runFor(200);

@@ -14,11 +14,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.switchmodel.Meter;
 
 /**
@@ -28,16 +28,17 @@ import org.netquorum.switchmodel.Meter;
 final class TableViews {
   private TableViews() {}
 
-  /** Returns the rules of {@link SwitchTables#listRules} that have the priority of their match. */
+  /** Returns the rules of {@link SwitchTables#listRules} that have the key of their match. */
   static Map<FlowMatch, FlowRule> viewRulesByMatch(
-      SwitchTables tables, ToIntFunction<FlowMatch> getPriority) {
+      SwitchTables tables, Function<FlowMatch, FlowKey> getKey) {
     return new MapView<FlowMatch, FlowRule>(
         () ->
             tables
                 .streamRules()
-                .filter(rule -> rule.priority() == getPriority.applyAsInt(rule.match()))
-                .map(rule -> Map.entry(rule.match(), rule)),
-        match -> tables.findRule(new FlowKey(0, getPriority.applyAsInt(match), match)),
+                .filter(rule -> Pipeline.isReservationKey(rule.getKey()))
+                .map(rule -> Map.entry(Pipeline.getReservationMatch(rule.getKey()), rule))
+                .filter(entry -> entry.getValue().getKey().equals(getKey.apply(entry.getKey()))),
+        match -> tables.findRule(getKey.apply(match)),
         (_, rule) -> tables.putRule(rule),
         entry -> tables.loseRule(entry.getValue().getKey()));
   }

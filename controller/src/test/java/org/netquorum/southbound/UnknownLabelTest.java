@@ -9,6 +9,7 @@ import static org.netquorum.southbound.openflow.TestRules.createForeignRule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TableKind;
@@ -64,6 +65,26 @@ class UnknownLabelTest {
   }
 
   /** Regression test of SECURITY-23: the protection does not wait for a listing. */
+  @Test
+  void bindingRuleOfAnEarlierReleaseStopsTakingStacksWithoutAGap() {
+    int slot = fixture.reserve(null, 100, 0, 1);
+    fixture.events.runFor(2000);
+    FakeSwitch source = fixture.getSwitch(0);
+    int label = fixture.records.get(slot).bindingLabel();
+    Packet packet = new Packet().pushLabel(label);
+    Packet stack = new Packet().pushLabel(16).pushLabel(label);
+    Predicate<Packet> isForwarded =
+        sent -> !source.tables.model.tracePacket(sent, Lookup.TABLES).outputs().isEmpty();
+    source.revertToLegacyFormat();
+    assertTrue(isForwarded.test(stack));
+    source.commandListener = () -> assertTrue(isForwarded.test(packet));
+    fixture.connectAll();
+    fixture.events.runFor(5000);
+    assertTrue(isForwarded.test(packet));
+    assertFalse(isForwarded.test(stack));
+    assertEquals(1, source.listRules().size());
+  }
+
   @Test
   void newForeignRuleNeverGetsAnUnknownLabel() {
     int slot = fixture.reserve(null, 1, 0, 1);

@@ -105,10 +105,17 @@ public record FlowMatch(
     return ethType == 0 && inPort != 0 && otherFields.isEmpty();
   }
 
+  boolean isBindingLabel() {
+    return isMpls() && inPort == 0 && label != 0 && vlan == 0 && otherFields.isEmpty();
+  }
+
   /** Returns whether an ingress rule or a per-hop rule can have this match. */
   public boolean isReservationMatch() {
-    return otherFields.isEmpty()
-        && (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4 || isEthernet());
+    if (!otherFields.isEmpty()) {
+      return otherFields.equals(List.of(MatchField.LAST_LABEL))
+          && copyWith(inPort, ethType, List.of()).isBindingLabel();
+    }
+    return (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4 || isEthernet());
   }
 
   /**
@@ -119,14 +126,18 @@ public record FlowMatch(
     if (isEthernet()) {
       return Pipeline.ETHERNET_BASE_PRIORITY + (vlan != 0 ? 1 : 0);
     }
-    return isMpls() ? Pipeline.LABEL_PRIORITY : Pipeline.IPV4_BASE_PRIORITY + getMaskRank();
+    if (isMpls()) {
+      return inPort == 0 ? Pipeline.BINDING_PRIORITY : Pipeline.LABEL_PRIORITY;
+    }
+    return Pipeline.IPV4_BASE_PRIORITY + getMaskRank();
   }
 
   /** Returns the priority that release 0.1.0 gave to this match. */
   public int getLegacyPriority() {
-    return ethType == ETH_TYPE_IPV4
-        ? Pipeline.LEGACY_IPV4_BASE_PRIORITY + getMaskRank()
-        : getPriority();
+    if (isEthernet()) {
+      return getPriority();
+    }
+    return isMpls() ? Pipeline.LABEL_PRIORITY : Pipeline.LEGACY_IPV4_BASE_PRIORITY + getMaskRank();
   }
 
   private int getMaskRank() {

@@ -11,6 +11,8 @@ import com.google.protobuf.ByteString;
 public record MatchField(int header, ByteString payload) {
   private static final int MASK_BIT = 0x100;
 
+  static final MatchField LAST_LABEL = ofBottomOfStack(true);
+
   /** {@code exactHeader} is the header without a mask, of a field of at most 8 bytes. */
   static MatchField of(int exactHeader, long value, long mask) {
     int valueBytes = exactHeader & 0xff;

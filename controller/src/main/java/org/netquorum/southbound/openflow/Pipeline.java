@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.SentinelBudget;
 
@@ -21,7 +20,8 @@ import org.netquorum.model.SentinelBudget;
  * 61000-61001  Ethernet selectors
  * 60000-60999  link probes
  * 50000        label stacks from links, to the pop table
- * 40000        per-hop and binding-label rules
+ * 40001        binding-label rules
+ * 40000        per-hop rules
  * 39901-39999  other writers' MPLS entry rules
  * 39900        drops all remaining MPLS
  * 35000-39355  IPv4 ingress rules
@@ -42,6 +42,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   public static final int ETHERNET_BASE_PRIORITY = 61_000;
   public static final int PROBE_PRIORITY = 60_000;
   public static final int SEGMENT_ENTRY_PRIORITY = 50_000;
+  public static final int BINDING_PRIORITY = 40_001;
   public static final int LABEL_PRIORITY = 40_000;
   public static final int MPLS_ENTRY_PRIORITY = 39_950;
   public static final int MPLS_DROP_PRIORITY = 39_900;
@@ -99,17 +100,34 @@ public record Pipeline(Dialect dialect, int handoffTable) {
     return table == 0 || (table >= getFirstPrivateTable() && table < handoffTable);
   }
 
-  /** Returns the key of the ingress, drop, transit or egress rule with {@code match}. */
+  /**
+   * Returns the key of the ingress, drop or per-hop rule for {@code match}. A binding label must be
+   * the only label, since segments use the same numbers.
+   */
   public static FlowKey getKey(FlowMatch match) {
-    return new FlowKey(0, match.getPriority(), match);
+    return new FlowKey(
+        0,
+        match.getPriority(),
+        match.isBindingLabel() ? match.withField(MatchField.LAST_LABEL) : match);
+  }
+
+  /** Returns the key that the first release gave to the rule with {@code key}. */
+  public static FlowKey getLegacyKey(FlowKey key) {
+    FlowMatch match = getReservationMatch(key);
+    return new FlowKey(0, match.getLegacyPriority(), match);
+  }
+
+  /** Returns the argument of {@link #getKey} for a key of {@link #isReservationKey}. */
+  public static FlowMatch getReservationMatch(FlowKey key) {
+    FlowMatch match = key.match();
+    return match.otherFields().isEmpty() ? match : FlowMatch.ofLabel(0, match.label());
   }
 
   /** Returns whether a reservation's rule of this or an earlier release can have {@code key}. */
   public static boolean isReservationKey(FlowKey key) {
-    FlowMatch match = key.match();
     return key.table() == 0
-        && match.isReservationMatch()
-        && (key.priority() == match.getPriority() || key.priority() == match.getLegacyPriority());
+        && key.match().isReservationMatch()
+        && (key.equals(getKey(getReservationMatch(key))) || key.equals(getLegacyKey(key)));
   }
 
   /** Creates a permanent rule with netquorum's cookie, whose removal the switch reports. */
@@ -131,24 +149,9 @@ public record Pipeline(Dialect dialect, int handoffTable) {
     return createOwnRule(getKey(match), createdRevision, List.of());
   }
 
-  /** Creates a transit rule, or an egress rule if {@code outLabel} is 0. */
-  public FlowRule createHopRule(
-      int inPort, int label, long createdRevision, int outLabel, int outPort) {
-    return outLabel == 0
-        ? TransitRules.createEgressRule(this, inPort, label, createdRevision, Payload.IPV4, outPort)
-        : TransitRules.createHopRule(this, inPort, label, createdRevision, outLabel, outPort);
-  }
-
-  /** Creates a rule that meters, and pushes {@code outLabel} or swaps it for a binding label. */
-  public FlowRule createIngressRule(
-      FlowMatch match, long createdRevision, int meterId, int outLabel, int outPort) {
-    return IngressRules.createRule(
-        this, match, createdRevision, meterId, new int[] {outLabel}, outPort, /* egressVlan= */ 0);
-  }
-
   /**
-   * Returns the listed {@code rule} of a reservation at today's priority. If its actions are those
-   * of an earlier release or of another dialect, they are replaced by today's.
+   * Returns the listed {@code rule} of a reservation with today's key. If its actions are those of
+   * an earlier release or of another dialect, they are replaced by today's.
    */
   public FlowRule convertRule(FlowRule rule) {
     if (rule.match().isEthernet()) {
@@ -156,7 +159,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
     }
     FlowRule converted =
         createOwnRule(
-            getKey(rule.match()),
+            getKey(getReservationMatch(rule.getKey())),
             rule.createdRevision(),
             LabelActions.createInstructions(
                 rule.meterId(),
@@ -165,7 +168,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
     return rule.instructions().size() == converted.instructions().size()
             && listPortableActions(rule).equals(listPortableActions(converted))
         ? converted
-        : rule.withPriority(converted.priority());
+        : rule.withKey(converted.getKey());
   }
 
   private static List<Action> listPortableActions(FlowRule rule) {

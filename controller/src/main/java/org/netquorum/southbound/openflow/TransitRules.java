@@ -17,7 +17,7 @@ public final class TransitRules {
   private static final FlowMatch STACK_MATCH =
       FlowMatch.ANY_MPLS.withField(MatchField.ofBottomOfStack(false));
   private static final FlowMatch LAST_LABEL_MATCH =
-      FlowMatch.ANY_MPLS.withField(MatchField.ofBottomOfStack(true));
+      FlowMatch.ANY_MPLS.withField(MatchField.LAST_LABEL);
 
   private TransitRules() {}
 

@@ -169,7 +169,7 @@ record IngressState(
       if (hasSameCookie && !rule.equals(convertedRule)) {
         return startsForwarding && overlaps.hasRefusedNarrower()
             ? null
-            : rule.withPriority(rule.match().getLegacyPriority());
+            : rule.withKey(Pipeline.getLegacyKey(rule.getKey()));
       }
     } else if (installedRule != null && !startsForwarding) {
       return rule;

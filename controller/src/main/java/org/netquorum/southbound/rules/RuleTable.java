@@ -501,7 +501,9 @@ public final class RuleTable {
     if (hopKey != NO_HOP) {
       return hops.get(hopKey);
     }
-    return Pipeline.isReservationKey(key) ? ingresses.get(key.match()) : fixedEntries.get(key);
+    return Pipeline.isReservationKey(key)
+        ? ingresses.get(Pipeline.getReservationMatch(key))
+        : fixedEntries.get(key);
   }
 
   private RuleEntry getEntry(FlowKey key) {
@@ -509,7 +511,9 @@ public final class RuleTable {
     if (hopKey != NO_HOP) {
       return getHopEntry(hopKey);
     }
-    return Pipeline.isReservationKey(key) ? getIngressEntry(key.match()) : getFixedEntry(key);
+    return Pipeline.isReservationKey(key)
+        ? getIngressEntry(Pipeline.getReservationMatch(key))
+        : getFixedEntry(key);
   }
 
   private HopEntry getHopEntry(long key) {

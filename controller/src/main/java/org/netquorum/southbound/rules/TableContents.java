@@ -53,7 +53,7 @@ public final class TableContents {
     Set<FlowMatch> claimed = new HashSet<>(table.listMatches());
     return rules.stream()
         .filter(rule -> Pipeline.isReservationKey(rule.getKey()))
-        .map(FlowRule::match)
+        .map(rule -> Pipeline.getReservationMatch(rule.getKey()))
         .filter(match -> match.isMpls() && match.inPort() == 0 && !claimed.contains(match))
         .mapToInt(FlowMatch::label)
         .toArray();

@@ -23,6 +23,7 @@ import org.netquorum.simulation.DeploymentObserver;
 import org.netquorum.simulation.PacketTrace;
 import org.netquorum.simulation.SimulatedSwitch;
 import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /**
  * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and
@@ -99,7 +100,7 @@ public final class InstalledDelivery implements DeploymentObserver {
           .forEach(trace ->
               deliveredRoutes.add(
                   new Route(
-                      trace.ingressRule().match(),
+                      Pipeline.getReservationMatch(trace.ingressRule().getKey()),
                       trace.directions(),
                       trace.egressPort(),
                       trace.rateKbps())));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
 import org.projectfloodlight.openflow.protocol.OFBadRequestCode;
@@ -515,7 +516,9 @@ class CodecTest {
   void openVSwitchEgressEqualsTheEncodingOfOvsOfctl() {
     ByteBuf instructions = Unpooled.buffer();
     InstructionCodec.writeInstructions(
-        new Pipeline(Dialect.OPEN_VSWITCH, 100).createHopRule(1, 17, 42, 0, 2).instructions(),
+        TransitRules.createEgressRule(
+                new Pipeline(Dialect.OPEN_VSWITCH, 100), 1, 17, 42, Payload.IPV4, 2)
+            .instructions(),
         instructions);
     // push:vlan_tci,set_field:0->vlan_tci,clone(decap()),pop:vlan_tci,pop_mpls:0x0800,output:2
     assertEquals(

@@ -51,8 +51,14 @@ class FramingTest implements SwitchConnection.Handler {
   private static List<byte[]> createValidMessages() {
     ByteBuf flow = Unpooled.buffer().writeZero(48);
     FlowRule rule =
-        new Pipeline(Dialect.OPEN_VSWITCH, 100)
-            .createIngressRule(new FlowMatch(3, 0, 9, 0x0a000001, 32, 0x0b000000, 8), 4, 7, 16, 2);
+        IngressRules.createRule(
+            new Pipeline(Dialect.OPEN_VSWITCH, 100),
+            new FlowMatch(3, 0, 9, 0x0a000001, 32, 0x0b000000, 8),
+            4,
+            7,
+            new int[] {16},
+            2,
+            0);
     MatchCodec.writeMatch(rule.match(), flow);
     InstructionCodec.writeInstructions(rule.instructions(), flow);
     flow.setShort(0, flow.writerIndex()).setShort(12, rule.match().getPriority());

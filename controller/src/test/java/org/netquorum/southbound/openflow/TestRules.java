@@ -33,7 +33,7 @@ public final class TestRules {
             rule.getActions().stream()
                 .filter(action -> !(action instanceof Action.SetQueue))
                 .toList());
-    return rule.withPriority(rule.match().getLegacyPriority())
+    return rule.withKey(Pipeline.getLegacyKey(rule.getKey()))
         .withInstructions(
             rule.meterId() == 0
                 ? List.of(actions)
