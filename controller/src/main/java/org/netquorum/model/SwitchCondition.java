@@ -18,5 +18,7 @@ public enum SwitchCondition {
   /** The probes of some ports return from other ports than the inventory names. */
   MISCABLED_PORTS,
   /** More commands wait for the switch than it executes in a second. */
-  COMMAND_BACKLOG
+  COMMAND_BACKLOG,
+  /** The switch refused the actions at an end of an Ethernet service. */
+  REFUSED_ETHERNET
 }

@@ -32,11 +32,11 @@ public final class DemandLinks {
   }
 
   public boolean isUnsuitable(int link) {
-    return isExcluded.test(link) || hasSmallMtu(link);
+    return isExcluded.test(link) || hasSmallMtu(view, demand, link);
   }
 
   /** Only a link that is known to work has a known MTU. IPv4 can do with one label. */
-  private boolean hasSmallMtu(int link) {
+  public static boolean hasSmallMtu(LinkStateTable view, Demand demand, int link) {
     if (!demand.isEthernet()
         || view.getVerifiedMtuBytes(link)
             >= SegmentStack.getRequiredMtuBytes(demand.options().payload())) {
@@ -55,7 +55,7 @@ public final class DemandLinks {
     if (isExcluded.test(link)) {
       return "is covered by exclude";
     }
-    if (hasSmallMtu(link)) {
+    if (hasSmallMtu(view, demand, link)) {
       return "has an MTU below %d, which payload ETHERNET needs"
           .formatted(SegmentStack.getRequiredMtuBytes(demand.options().payload()));
     }

@@ -11,16 +11,19 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.AccessPortBookings;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.southbound.foreign.OverridingRules;
 import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.rules.RuleLayout;
 
 /** Compares one reservation with the local view, in a few lock-free lookups per hop. */
@@ -50,20 +53,12 @@ final class FaultFinder {
     Demand demand = view.record().demand();
     TrafficMatch match = demand.match();
     PathVersion path = view.record().getCurrentPath();
-    AccessPortBookings accessPorts = bookings.getAccessPorts();
-    if (match != null && match.inPort() != 0) {
-      if (view.inventory().findLink(demand.source(), match.inPort()) >= 0) {
-        addFault(Reason.IN_PORT_ON_LINK, demand.source(), match.inPort());
-      }
-      checkAccessPort(
-          demand.source(),
-          match.inPort(),
-          accessPorts.getInboundMbps(demand.source(), match.inPort()));
-    }
+    boolean isTwoWay = view.record().isBidirectional();
+    int inPort = match == null ? 0 : match.inPort();
+    int egressPort = match == null ? 0 : match.egressPort();
+    checkEnd(demand.source(), inPort, /* isIngress= */ true, /* isEgress= */ isTwoWay);
     checkSwitch(demand.source());
-    if (path == null) {
-      checkSwitch(demand.destination());
-    } else {
+    if (path != null) {
       if (view.delayMicros() > demand.maxDelayMicros()) {
         addFault(Reason.DELAY_EXCEEDED, demand.source(), 0);
       }
@@ -71,24 +66,36 @@ final class FaultFinder {
         checkLink(link);
         checkSwitch(view.inventory().getTarget(link));
       }
+    } else if (demand.destination() != demand.source()) {
+      checkSwitch(demand.destination());
     }
-    if (match != null && match.egressPort() != 0) {
-      checkAccessPort(
-          demand.destination(),
-          match.egressPort(),
-          accessPorts.getOutboundMbps(demand.destination(), match.egressPort()));
-    } else if (isPortDown(demand.destination(), SwitchPort.LOCAL_NUMBER)) {
-      addFault(Reason.ACCESS_PORT_DOWN, demand.destination(), 0);
+    if (demand.destination() != demand.source() || egressPort != inPort) {
+      checkEnd(demand.destination(), egressPort, /* isIngress= */ isTwoWay, /* isEgress= */ true);
     }
     return faults;
   }
 
-  private void checkAccessPort(int switchIndex, int port, long reservedMbps) {
+  /** A {@code port} of 0 is any port for an ingress, and LOCAL for an egress. */
+  private void checkEnd(int switchIndex, int port, boolean isIngress, boolean isEgress) {
+    if (port == 0) {
+      if (isEgress && isPortDown(switchIndex, SwitchPort.LOCAL_NUMBER)) {
+        addFault(Reason.ACCESS_PORT_DOWN, switchIndex, 0);
+      }
+      return;
+    }
+    if (isIngress && view.inventory().findLink(switchIndex, port) >= 0) {
+      addFault(Reason.IN_PORT_ON_LINK, switchIndex, port);
+    }
     if (isPortDown(switchIndex, port)) {
       addFault(Reason.ACCESS_PORT_DOWN, switchIndex, port);
-    } else {
-      checkPortSpeed(switchIndex, port, Math.max(view.record().bandwidthMbps(), reservedMbps));
+      return;
     }
+    AccessPortBookings accessPorts = bookings.getAccessPorts();
+    long reservedMbps =
+        Math.max(
+            isIngress ? accessPorts.getInboundMbps(switchIndex, port) : 0,
+            isEgress ? accessPorts.getOutboundMbps(switchIndex, port) : 0);
+    checkPortSpeed(switchIndex, port, Math.max(view.record().bandwidthMbps(), reservedMbps));
   }
 
   private boolean isPortDown(int switchIndex, int port) {
@@ -105,7 +112,13 @@ final class FaultFinder {
     } else if (state == LinkState.SUSPECT) {
       addFault(Reason.LINK_SUSPECT, inventory.getSource(link), inventory.getSourcePort(link));
     } else {
+      if (DemandLinks.hasSmallMtu(linkStates, view.record().demand(), link)) {
+        addFault(Reason.MTU_TOO_SMALL, inventory.getSource(link), inventory.getSourcePort(link));
+      }
       long reservedMbps = Math.max(view.record().bandwidthMbps(), bookings.getReservedMbps(link));
+      if (view.record().isBidirectional()) {
+        reservedMbps = Math.max(reservedMbps, bookings.getReservedMbps(link ^ 1));
+      }
       checkPortSpeed(inventory.getSource(link), inventory.getSourcePort(link), reservedMbps);
       checkPortSpeed(inventory.getTarget(link), inventory.getTargetPort(link), reservedMbps);
     }
@@ -129,32 +142,46 @@ final class FaultFinder {
       addFault(Reason.SWITCH_UNREACHABLE, switchIndex, 0);
     }
     if (conditions.containsKey(SwitchCondition.REFUSED_RULE)
-        || (conditions.containsKey(SwitchCondition.REFUSED_METER)
-            && switchIndex == view.record().demand().source())) {
+        || (conditions.containsKey(SwitchCondition.REFUSED_METER) && isIngress(switchIndex))) {
       addFault(Reason.RULES_REFUSED, switchIndex, 0);
+    }
+    Demand demand = view.record().demand();
+    if (conditions.containsKey(SwitchCondition.REFUSED_ETHERNET)
+        && demand.isEthernet()
+        && (switchIndex == demand.source() || switchIndex == demand.destination())) {
+      addFault(Reason.ETHERNET_UNSUPPORTED, switchIndex, 0);
     }
     if (conditions.containsKey(SwitchCondition.DUPLICATE_DPID)) {
       addFault(Reason.DUPLICATE_DPID, switchIndex, 0);
     }
     ByteString foreignRules = switchStates.getOverridingRules(switchIndex);
-    if (!foreignRules.isEmpty() && isOverridden(switchIndex, foreignRules)) {
+    if (!foreignRules.isEmpty() 
+        && view.record().listDirections().stream()
+            .anyMatch(direction -> isOverridden(direction, switchIndex, foreignRules))) {
       addFault(Reason.FOREIGN_RULE, switchIndex, 0);
     }
   }
 
-  /** Returns whether {@code foreignRules} can take packets from the reservation's rule there. */
-  private boolean isOverridden(int switchIndex, ByteString foreignRules) {
-    if (switchIndex == view.record().demand().source()) {
-      return OverridingRules.overridesMatch(
-          foreignRules, RuleLayout.getIngressMatch(view.record()));
+  private boolean isIngress(int switchIndex) {
+    Demand demand = view.record().demand();
+    return switchIndex == demand.source()
+        || (view.record().isBidirectional() && switchIndex == demand.destination());
+  }
+
+  /** Returns whether {@code foreignRules} can take packets of {@code direction} at the switch. */
+  private boolean isOverridden(
+      ReservationRecord direction, int switchIndex, ByteString foreignRules) {
+    if (switchIndex == direction.demand().source()) {
+      return OverridingRules.overridesMatch(foreignRules, RuleLayout.getIngressMatch(direction));
     }
-    PathVersion path = view.record().getCurrentPath();
+    PathVersion path = direction.getCurrentPath();
     for (int hop = 0; path != null && hop < path.links().length; hop++) {
       int link = path.links()[hop];
       if (view.inventory().getTarget(link) == switchIndex) {
         return OverridingRules.overridesMatch(
             foreignRules,
-            FlowMatch.ofLabel(view.inventory().getTargetPort(link), path.labels()[hop]));
+            FlowMatch.ofLabel(view.inventory().getTargetPort(link), path.labels()[hop]),
+            path.segments() == null ? Pipeline.LABEL_PRIORITY : Pipeline.SEGMENT_ENTRY_PRIORITY);
       }
     }
     return false;

@@ -120,8 +120,8 @@ final class AccessPortMonitor implements ReservationTable.Listener {
     }
     int inPort = record.hasMatch() ? record.getInPort() : 0;
     int egressPort = record.hasMatch() ? record.getEgressPort() : 0;
-    if (inPort != 0) {
-      countUse(record.getSource(), inPort, increment);
+    if (inPort != 0 || record.isBidirectional()) {
+      countUse(record.getSource(), inPort == 0 ? SwitchPort.LOCAL_NUMBER : inPort, increment);
     }
     countUse(
         record.getDestination(), egressPort == 0 ? SwitchPort.LOCAL_NUMBER : egressPort, increment);

@@ -34,7 +34,8 @@ public final class OverridingRules {
     return foreignRules.stream()
         .filter(rule ->
             rule.table() == 0
-                && ((rule.priority() >= Pipeline.IPV4_BASE_PRIORITY
+                && (rule.priority() >= Pipeline.ETHERNET_BASE_PRIORITY
+                    || (rule.priority() >= Pipeline.IPV4_BASE_PRIORITY
                         && rule.match().overlaps(ANY_IPV4))
                     || (rule.priority() >= Pipeline.LABEL_PRIORITY
                         && rule.match().overlaps(FlowMatch.ANY_MPLS))))
@@ -54,8 +55,13 @@ public final class OverridingRules {
 
   /** Returns whether one of the encoded rules can take a packet from the rule for {@code match}. */
   public static boolean overridesMatch(ByteString encodedRules, FlowMatch match) {
+    return overridesMatch(encodedRules, match, match.getPriority());
+  }
+
+  /** Likewise, if the rule of table 0 that takes those packets has {@code priority}. */
+  public static boolean overridesMatch(ByteString encodedRules, FlowMatch match, int priority) {
     for (FlowKey key : DECODED_KEYS.getUnchecked(encodedRules)) {
-      if (key.priority() >= match.getPriority() && key.match().overlaps(match)) {
+      if (key.priority() >= priority && key.match().overlaps(match)) {
         return true;
       }
     }

@@ -96,6 +96,10 @@ public record FlowMatch(
         newFields);
   }
 
+  public boolean isIpv4() {
+    return ethType == ETH_TYPE_IPV4;
+  }
+
   public boolean isMpls() {
     return ethType == ETH_TYPE_MPLS;
   }

@@ -62,6 +62,11 @@ public record FlowRule(
     return instructions.isEmpty();
   }
 
+  /** Returns whether this is the ingress or egress rule of an Ethernet service. */
+  public boolean isEthernetEnd() {
+    return Pseudowire.isEndRule(this);
+  }
+
   /** Returns the meter that the rule uses, or 0. */
   public int meterId() {
     for (Instruction instruction : instructions) {

@@ -86,6 +86,11 @@ final class Pseudowire {
         new Instruction.GotoTable(pipeline.getFrameTable()));
   }
 
+  static boolean isEndRule(FlowRule rule) {
+    return !rule.isDropRule()
+        && (rule.match().isEthernet() || rule.getActions().contains(NiciraActions.DECAP_HEADER));
+  }
+
   /** Creates the rules of the frame table, which sees a frame without its first tag. */
   static List<FlowRule> createStaticRules(Pipeline pipeline) {
     return List.of(

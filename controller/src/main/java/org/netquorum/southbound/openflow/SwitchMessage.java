@@ -78,6 +78,11 @@ public sealed interface SwitchMessage {
           || (type == BAD_MATCH && code == 7);
     }
 
+    /** Any error of the type OFPET_BAD_ACTION, or an extension error of Open vSwitch. */
+    public boolean isUnsupportedAction() {
+      return (type == BAD_ACTION || type == 0xffff) && !isInvalidValue();
+    }
+
     /** OFPRRFC_STALE. */
     public boolean isStaleGeneration() {
       return type == ROLE_REQUEST_FAILED && code == 0;

@@ -161,7 +161,7 @@ final class IngressEntry extends RuleEntry {
   /** A wider match cannot forward without this rule, so its priority counts too. */
   @Override
   EntryPriority getPriority() {
-    return match.isMpls()
+    return !match.isIpv4()
         ? getOwnPriority()
         : table
             .getOverlapGuard()
@@ -221,17 +221,23 @@ final class IngressEntry extends RuleEntry {
         collectOverlaps());
   }
 
-  /** A new path also waits for the MPLS drop rule of its ingress. */
+  /** Without the frame table, an Ethernet rule would alter the frames that it must drop. */
+  private boolean awaitStaticRules() {
+    return match.isEthernet()
+        ? table.getStaticRules().awaitSegmentRules(this)
+        : table.getStaticRules().awaitDropRule(this);
+  }
+
+  /** A new path also waits for the static rules of its ingress. */
   private HopStatus awaitHops() {
     ReservationRecord record = IngressState.findUnreleased(records);
     PathVersion path = record == null ? null : record.getCurrentPath();
     if (record == null
         || path == null
-        || (path.revision() > record.confirmedRevision()
-            && !table.getStaticRules().awaitDropRule(this))) {
+        || (path.revision() > record.confirmedRevision() && !awaitStaticRules())) {
       return HopStatus.PENDING;
     }
-    boolean isPathInUse = installedRule != null && installedRule.outLabel() == path.labels()[0];
+    boolean isPathInUse = installedRule != null && installedRule.outLabel() == RuleLayout.getFirstLabel(path);
     return getContext().hopConfirmations().awaitHops(record, path, isPathInUse, this);
   }
 
@@ -342,10 +348,10 @@ final class IngressEntry extends RuleEntry {
     waitSequence = table.getOverlapGuard().allocateSequence();
   }
 
-  /** No other match overlaps a binding label. */
+  /** Only IPv4 matches can overlap those of other reservations. */
   void updateCoverage() {
     Coverage next;
-    if (match.isMpls() || !table.isAttached() || IngressState.findUnreleased(records) == null) {
+    if (!match.isIpv4() || !table.isAttached() || IngressState.findUnreleased(records) == null) {
       next = Coverage.UNRESERVED;
     } else if (installedRule != null
         && !IngressState.hasLegacyPriority(installedRule)

@@ -242,7 +242,7 @@ record IngressState(
 
   boolean leadsTo(ReservationRecord record, PathVersion path) {
     return convertedRule != null
-        && convertedRule.outLabel() == path.labels()[0]
+        && convertedRule.outLabel() == RuleLayout.getFirstLabel(path)
         && convertedRule.equals(
             RuleLayout.getIngressRule(pipeline, inventory, record, path, convertedRule.meterId()));
   }

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import static org.netquorum.model.SwitchCondition.REFUSED_ETHERNET;
 import static org.netquorum.model.SwitchCondition.REFUSED_METER;
 import static org.netquorum.model.SwitchCondition.REFUSED_REQUEST;
 import static org.netquorum.model.SwitchCondition.REFUSED_RULE;
@@ -45,14 +46,16 @@ final class RefusalTracker {
   void addRefusal(TableEntry entry, Command command, ErrorReply error, long nowNanos) {
     SwitchCondition condition =
         switch (command) {
-          // The port or match of one reservation must not close the switch to all others.
+          // The payload, port or match of one reservation must not close the switch to all others.
+          case AddRule add when add.rule().isEthernetEnd() && error.isUnsupportedAction() ->
+              REFUSED_ETHERNET;
           case AddRule _ when !error.isInvalidValue() -> REFUSED_RULE;
           case AddMeter _, ModifyMeter _ -> REFUSED_METER;
           default -> REFUSED_REQUEST;
         };
     String subject =
         switch (command) {
-          case AddRule _ -> "a rule";
+          case AddRule _ -> condition == REFUSED_ETHERNET ? "an Ethernet service" : "a rule";
           case AddMeter _, ModifyMeter _ -> "a meter";
           default -> "a deletion";
         };
@@ -96,9 +99,8 @@ final class RefusalTracker {
   }
 
   void tick(long nowNanos) {
-    if (owned.hasCondition(REFUSED_REQUEST) && !hasRefusal(REFUSED_REQUEST)) {
-      owned.clearCondition(REFUSED_REQUEST);
-    }
+    clearIfEnded(REFUSED_REQUEST);
+    clearIfEnded(REFUSED_ETHERNET);
     if (refusals.isEmpty()) {
       retryDelayNanos = MIN_RETRY_NANOS;
       metersDiffer = false;
@@ -109,6 +111,12 @@ final class RefusalTracker {
         rereadTables.run();
       }
       refusals.keySet().forEach(entry -> addRetry(entry, entry.getPriority()));
+    }
+  }
+
+  private void clearIfEnded(SwitchCondition condition) {
+    if (owned.hasCondition(condition) && !hasRefusal(condition)) {
+      owned.clearCondition(condition);
     }
   }
 

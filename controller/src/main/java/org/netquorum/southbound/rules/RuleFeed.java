@@ -274,7 +274,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     if (before != null
         && (after == null || after.getCreatedRevision() != before.getCreatedRevision())
         && hasSelectedIngress(before, selection)) {
-      for (ReservationRecord record : List.of(requireNonNull(change.decodeBefore()))) {
+      for (ReservationRecord record : requireNonNull(change.decodeBefore()).listDirections()) {
         int source = record.demand().source();
         if (selection.switches.get(source)) {
           toSwitchThread.execute(() -> switches.getRules(source).removeIngress(record));
@@ -282,7 +282,7 @@ public final class RuleFeed implements ReservationTable.Listener {
       }
     }
     if (after != null && hasSelectedIngress(after, selection)) {
-      for (ReservationRecord record : List.of(requireNonNull(change.decodeAfter()))) {
+      for (ReservationRecord record : requireNonNull(change.decodeAfter()).listDirections()) {
         if (selection.switches.get(record.demand().source())) {
           sendIngress(record);
         }

@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -18,6 +20,9 @@ public final class RuleLayout {
     if (match == null) {
       return FlowMatch.ofLabel(0, record.bindingLabel());
     }
+    if (record.demand().isEthernet()) {
+      return FlowMatch.ofEthernet(match.inPort(), match.vlan());
+    }
     return new FlowMatch(
         match.inPort(),
         0,
@@ -34,13 +39,20 @@ public final class RuleLayout {
       ReservationRecord record,
       PathVersion path,
       int meterId) {
+    TrafficMatch match = record.demand().match();
+    boolean isLocal = path.links().length == 0;
     return IngressRules.createRule(
         pipeline,
         getIngressMatch(record),
         record.createdRevision(),
         meterId,
-        path.getPushedLabels(),
-        inventory.getSourcePort(path.links()[0]),
-        /* egressVlan= */ 0);
+        isLocal ? new int[0] : path.getPushedLabels(),
+        isLocal ? requireNonNull(match).egressPort() : inventory.getSourcePort(path.links()[0]),
+        match == null ? 0 : match.egressVlan());
+  }
+
+  /** Returns the top label that the ingress rule of {@code path} sets, or 0 if it has no link. */
+  static int getFirstLabel(PathVersion path) {
+    return path.links().length == 0 ? 0 : path.labels()[0];
   }
 }
