@@ -119,6 +119,7 @@ final class RequestSender {
                   .setDestination(operation.destination())
                   .setBandwidthMbps(operation.bandwidthMbps())
                   .setMaxDelayUs(operation.maxDelayMicros())
+                  .setBidirectional(operation.isBidirectional())
                   .setWaitFor(waitFor)
                   .build());
       case RESIZE ->

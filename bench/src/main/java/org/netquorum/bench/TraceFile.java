@@ -132,7 +132,8 @@ final class TraceFile implements Workload, Closeable {
               getText(line, "destination"),
               getInteger(line, "bandwidth_mbps"),
               getInteger(line, "max_delay_us"),
-              false);
+              line.has("bidirectional")
+                  && getField(line, "bidirectional", JsonNode::isBoolean).asBoolean());
       case RESIZE ->
           Operation.createForId(
               atMicros, kind, region, getText(line, "id"), getInteger(line, "bandwidth_mbps"));

@@ -70,6 +70,10 @@ public final class WorkloadOptions {
       description = "Default: the mean at which the busiest endpoints' links fill.")
   @Nullable Double meanBandwidthMbps;
 
+  @Option(
+      names = "--bidirectional-share",
+      paramLabel = "FRACTION",
+      description = "The share of new reservations that are two-way, from 0 to 1. Default: 0.")
   double bidirectionalShare;
 
   @Option(

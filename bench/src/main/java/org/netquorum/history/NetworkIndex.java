@@ -162,6 +162,7 @@ public final class NetworkIndex {
             .setBandwidthMbps(reservation.getBandwidthMbps())
             .setMaxDelayUs(reservation.getMaxDelayUs())
             .setDelayUs(reservation.getDelayUs())
+            .setBidirectional(reservation.getBidirectional())
             .setRevision(reservation.getRevision());
     for (Hop hop : reservation.getPathList()) {
       value.addHops(findSwitch(hop.getSwitch())).addHops(hop.getInPort()).addHops(hop.getOutPort());

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.netquorum.api.Match;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Reservation;
 import org.netquorum.emulator.wire.CableChange;
 import org.netquorum.emulator.wire.CableEnd;
@@ -133,7 +134,24 @@ public final class EmulatorClient implements AutoCloseable {
 
   /** Returns {@link #createPacket}, and then a packet of the reverse direction, if there is one. */
   public static List<Packet> createPackets(Reservation reservation) {
-    return List.of(createPacket(reservation));
+    Packet forward = createPacket(reservation);
+    if (!reservation.getBidirectional()) {
+      return List.of(forward);
+    }
+    Match match = reservation.getMatch();
+    return List.of(
+        forward,
+        forward.toBuilder()
+            .setSwitch(reservation.getDestination())
+            .setLabel(reservation.getReverseBindingLabel())
+            .setInPort(match.getEgressPort())
+            .setVlan(
+                reservation.getPayload() == Payload.ETHERNET
+                    ? match.getEgressVlan()
+                    : match.getVlan())
+            .setIpv4Source(forward.getIpv4Destination())
+            .setIpv4Destination(forward.getIpv4Source())
+            .build());
   }
 
   /** Traces all packets in one batch, and groups the traces like the packets. */

@@ -155,7 +155,7 @@ final class FaultFinder {
       addFault(Reason.DUPLICATE_DPID, switchIndex, 0);
     }
     ByteString foreignRules = switchStates.getOverridingRules(switchIndex);
-    if (!foreignRules.isEmpty() 
+    if (!foreignRules.isEmpty()
         && view.record().listDirections().stream()
             .anyMatch(direction -> isOverridden(direction, switchIndex, foreignRules))) {
       addFault(Reason.FOREIGN_RULE, switchIndex, 0);

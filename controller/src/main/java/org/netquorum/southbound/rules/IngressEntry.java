@@ -237,7 +237,8 @@ final class IngressEntry extends RuleEntry {
         || (path.revision() > record.confirmedRevision() && !awaitStaticRules())) {
       return HopStatus.PENDING;
     }
-    boolean isPathInUse = installedRule != null && installedRule.outLabel() == RuleLayout.getFirstLabel(path);
+    boolean isPathInUse =
+        installedRule != null && installedRule.outLabel() == RuleLayout.getFirstLabel(path);
     return getContext().hopConfirmations().awaitHops(record, path, isPathInUse, this);
   }
 
