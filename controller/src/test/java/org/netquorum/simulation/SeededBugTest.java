@@ -64,6 +64,10 @@ class SeededBugTest {
             ~ if (awaited.missingCount == 0) ~ if (true)
           InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
             ~ if (awaited.missingCount == 0) ~ if (true)
+          InstalledDelivery ~ LINK_FAILURE ~ delete a shared rule with the path that allocated it ~ southbound/rules/HopRuleFeed \
+            ~ !before.hasSegments(path) ~ true
+          InstalledDelivery ~ SLOW_SWITCH ~ wait for no rule of the egress ~ southbound/confirmation/HopConfirmationTracker \
+            ~ .source(), decision, rules) ~ .source(), decision, rules.stream().filter(rule -> !rule.isShared() || rule.switchIndex() != record.demand().destination()).toList())
           InstalledDelivery ~ LINK_FAILURE ~ confirm before the flow cache is revalidated ~ southbound/confirmation/RevalidationTracker \
             ~ cache.runWhenRevalidated( ~ ((FlowCache) Runnable::run).runWhenRevalidated(
           Convergence ~ LINK_FAILURE ~ keep the rules of old paths ~ southbound/rules/Reconciler \
