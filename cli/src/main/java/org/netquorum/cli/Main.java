@@ -43,7 +43,9 @@ public final class Main {
           // Client commands.
           TraceCommand.class,
           ReservationCommands.Reserve.class,
-          ReservationCommands.Resize.class,
+          EditCommands.Resize.class,
+          EditCommands.Edit.class,
+          EditCommands.Reroute.class,
           ReservationCommands.Release.class,
           ReservationCommands.Get.class,
           ReservationCommands.ListAll.class,

@@ -16,7 +16,6 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
-import org.netquorum.api.ResizeRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.server.api.EncodedPage;
 import picocli.CommandLine.Command;
@@ -269,29 +268,6 @@ final class ReservationCommands {
         request.setMatch(match);
       }
       return client.reserve(request.build());
-    }
-  }
-
-  @Command(name = "resize", description = "Change the bandwidth of a reservation.")
-  static final class Resize extends InstallingCommand {
-    @Option(
-        names = "--bandwidth-mbps",
-        required = true,
-        paramLabel = "N",
-        description = "The new bandwidth.")
-    private long bandwidthMbps;
-
-    @Mixin private RevisionOption revisionOption;
-
-    @Override
-    Reservation sendRequest(NetquorumClient client) {
-      return client.resize(
-          ResizeRequest.newBuilder()
-              .setId(id)
-              .setBandwidthMbps(bandwidthMbps)
-              .setExpectedRevision(revisionOption.expectedRevision)
-              .setWaitFor(waitOption.getState())
-              .build());
     }
   }
 

@@ -17,6 +17,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 
 /** An attempt of a write as two gRPC calls to one controller: the first gets the fence. */
@@ -76,6 +77,11 @@ final class FencedTransmission<Q, R>
               || reserve.getBidirectional()
               || reserve.getPayload() == Payload.ETHERNET
               || reserve.hasExclude();
+      case ResizeRequest resize ->
+          resize.hasMaxDelayUs()
+              || resize.hasPriority()
+              || resize.hasExclude()
+              || resize.hasDescription();
       case RemoveLinkRequest removal -> removal.getDryRun() || !removal.getForce();
       case RemoveSwitchRequest removal -> removal.getDryRun() || !removal.getForce();
       case Topology topology ->

@@ -56,6 +56,7 @@ import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
@@ -156,13 +157,18 @@ public final class NetquorumClient implements AutoCloseable {
     return await(reserveAsync(request));
   }
 
-  /** Changes the bandwidth of a reservation. */
+  /** Changes the bandwidth or other values of a reservation. */
   public CompletableFuture<Reservation> resizeAsync(ResizeRequest request) {
     return callForValue(ReservationServiceGrpc.getResizeMethod(), request);
   }
 
   public Reservation resize(ResizeRequest request) {
     return await(resizeAsync(request));
+  }
+
+  /** Moves a reservation to the best path now, make before break. */
+  public Reservation reroute(RerouteRequest request) {
+    return await(callForValue(ReservationServiceGrpc.getRerouteMethod(), request));
   }
 
   /** Deletes a reservation. */
@@ -496,6 +502,8 @@ public final class NetquorumClient implements AutoCloseable {
           case ReserveRequest write ->
               write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();
           case ResizeRequest write ->
+              write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();
+          case RerouteRequest write ->
               write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();
           case ReleaseRequest write ->
               write.toBuilder().setRequestId(getOrCreateRequestId(write.getRequestId())).build();

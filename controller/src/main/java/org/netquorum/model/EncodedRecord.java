@@ -551,7 +551,7 @@ public sealed class EncodedRecord permits RecordBuffer {
     return getOptionsOffset() + getOptionsLength();
   }
 
-  private int getOptionsOffset() {
+  final int getOptionsOffset() {
     return getMatchOffset() + (hasMatch() ? TrafficMatch.FIELD_COUNT : 0);
   }
 

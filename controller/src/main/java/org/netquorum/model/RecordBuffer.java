@@ -113,6 +113,18 @@ public final class RecordBuffer extends EncodedRecord {
     data[LEG_FLAGS] |= count << OPTIONS_LENGTH_SHIFT;
   }
 
+  /** Replaces the delay bound and the options, given as {@link DemandOptions#toFields}. */
+  public void setDemand(long maxDelayMicros, int[] optionFields) {
+    RecordCodec.writeLong(data, MAX_DELAY, maxDelayMicros);
+    int start = getOptionsOffset();
+    removeRange(start, getOptionsLength());
+    int end = extendLength(optionFields.length);
+    System.arraycopy(data, start, data, start + optionFields.length, end - start);
+    System.arraycopy(optionFields, 0, data, start, optionFields.length);
+    data[LEG_FLAGS] &= (1 << OPTIONS_LENGTH_SHIFT) - 1;
+    data[LEG_FLAGS] |= optionFields.length << OPTIONS_LENGTH_SHIFT;
+  }
+
   /** Adds an inactive, unconfirmed leg without paths, unless the record has one with that role. */
   public void addLeg(LegRole role) {
     if (hasLeg(role)) {

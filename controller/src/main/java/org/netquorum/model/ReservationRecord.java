@@ -148,6 +148,26 @@ public record ReservationRecord(
         lastHopCount);
   }
 
+  public ReservationRecord withDemand(Demand newDemand) {
+    return new ReservationRecord(
+        id,
+        slot,
+        createdRevision,
+        newDemand,
+        bindingLabel,
+        reverseBindingLabel,
+        phase,
+        downReason,
+        bandwidthMbps,
+        revision,
+        modifiedIndex,
+        changedAtMillis,
+        legs,
+        awaitedRevision,
+        supersededRevision,
+        lastHopCount);
+  }
+
   /** Returns the directed links of the current paths of all legs. */
   public int[] getCurrentLinks() {
     return legs.stream()

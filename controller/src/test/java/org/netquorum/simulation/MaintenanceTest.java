@@ -4,113 +4,24 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.protobuf.Message;
-import io.grpc.MethodDescriptor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Drain;
 import org.netquorum.api.DrainElementRequest;
-import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ListDrainsRequest;
 import org.netquorum.api.ListDrainsResponse;
-import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
-import org.netquorum.api.ReservationState;
-import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 
-/**
- * Drains and returns on whole controllers, in virtual time. Paths from a to b cross x, the slower y
- * whose links have 100 Mbit/s, or the slowest z.
- */
-class MaintenanceTest {
-  private static final List<Integer> MEMBER_IDS = List.of(1, 2, 3);
-  private static final List<String> TRANSIT_IDS = List.of("x", "y", "z");
-  private static final int FIRST_LINK_OF_X = 0;
-  private static final int FIRST_LINK_OF_Y = 2;
-  private static final long TWO_MINUTES_MILLIS = 120_000;
-
-  private SimulatedDeployment deployment;
-  private final List<Reservation> watched = new ArrayList<>();
-  private final List<String> losses = new ArrayList<>();
-
-  private void startCluster(long seed, long delayOfYMicros) {
-    Topology.Builder topology = Topology.newBuilder();
-    List.of("a", "b", "x", "y", "z").forEach(id -> topology.addNodesBuilder().setId(id));
-    for (int port = 1; port <= 3; port++) {
-      for (String end : List.of("a", "b")) {
-        topology
-            .addLinksBuilder()
-            .setSource(end)
-            .setSourcePort(port)
-            .setTarget(TRANSIT_IDS.get(port - 1))
-            .setTargetPort(end.equals("a") ? 1 : 2)
-            .setCapacityMbps(port == 2 ? 100 : 1000)
-            .setDelayUs(port == 2 ? delayOfYMicros : port * 1000L);
-      }
-    }
-    deployment =
-        new SimulatedDeployment(
-            DeploymentSettings.create(3, topology.build()), new SplittableRandom(seed));
-    deployment.loadInventory();
-    for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
-      simulatedSwitch.setControllers(MEMBER_IDS);
-      simulatedSwitch.dialControllers();
-    }
-    deployment.getEvents().runFor(5_000);
-    deployment.addObserver(
-        new DeploymentObserver() {
-          @Override
-          public void onForwardingChanged(int switchIndex) {
-            recordLosses();
-          }
-        });
-  }
-
-  private void startCluster() {
-    startCluster(/* seed= */ 1, /* delayOfYMicros= */ 2000);
-  }
-
-  private void recordLosses() {
-    DataPlane dataPlane = deployment.getDataPlane();
-    for (Reservation reservation : watched) {
-      PacketTrace trace = dataPlane.tracePacket(reservation);
-      if (!dataPlane.isDelivered(reservation, trace)) {
-        losses.add(reservation.getId() + " " + trace);
-      }
-    }
-  }
-
-  private <Q extends Message, R extends Message> R call(MethodDescriptor<Q, R> method, Q request) {
-    return deployment.retryCall(MEMBER_IDS, method, request).awaitResponse();
-  }
-
-  private static ReserveRequest createRequest(String id, long bandwidthMbps, long maxDelayMicros) {
-    return ReserveRequest.newBuilder()
-        .setId(id)
-        .setSource("a")
-        .setDestination("b")
-        .setBandwidthMbps(bandwidthMbps)
-        .setMaxDelayUs(maxDelayMicros)
-        .build();
-  }
-
-  private Reservation reserve(ReserveRequest request) {
-    Reservation reservation = call(ReservationServiceGrpc.getReserveMethod(), request);
-    assertEquals(ReservationState.INSTALLED, reservation.getState());
-    return reservation;
-  }
-
+/** Drains, and the return of paths. */
+class MaintenanceTest extends ThreeRouteFixture {
   private static DrainElementRequest createElement(String switchId, int port) {
     return DrainElementRequest.newBuilder().setSwitch(switchId).setPort(port).build();
   }
@@ -126,27 +37,6 @@ class MaintenanceTest {
   private List<Drain> listDrains() {
     return call(InventoryServiceGrpc.getListDrainsMethod(), ListDrainsRequest.getDefaultInstance())
         .getDrainsList();
-  }
-
-  private List<Reservation> listReservations() {
-    return call(
-            ReservationServiceGrpc.getListReservationsMethod(),
-            ListReservationsRequest.getDefaultInstance())
-        .getReservationsList();
-  }
-
-  /** Returns the switches of each installed path, such as "axb", by id. */
-  private Map<String, String> readPaths() {
-    return listReservations().stream()
-        .collect(
-            Collectors.toMap(
-                Reservation::getId,
-                reservation ->
-                    reservation.getState() == ReservationState.INSTALLED
-                        ? reservation.getPathList().stream()
-                            .map(Hop::getSwitch)
-                            .collect(Collectors.joining())
-                        : reservation.getState().name()));
   }
 
   @ParameterizedTest

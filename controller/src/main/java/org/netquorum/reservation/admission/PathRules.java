@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Drains;
@@ -106,6 +107,12 @@ final class PathRules {
     }
     if (!labeler.fitsEgresses(record, paths)) {
       return Outcome.NO_CAPACITY;
+    }
+    // The record of an edit has the new demand.
+    if (!record
+        .demand()
+        .equals(Objects.requireNonNull(state.viewRecord(record.slot())).decodeDemand())) {
+      log.getWriter().addSetDemand(record.demand());
     }
     log.getWriter().addMove(record.slot(), bandwidthMbps, paths, isAwaited);
     return Outcome.APPLIED;

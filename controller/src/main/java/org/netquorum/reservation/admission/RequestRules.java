@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandEdit;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
@@ -14,6 +16,8 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.Resize;
+import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
@@ -102,12 +106,20 @@ final class RequestRules {
               < idFences.getFence(idKey, fenceSequence, pending.getConnectionOrder());
       outcome =
           isBehindOthers ? Outcome.SUPERSEDED : writeChange(pending, request, record, isSuperseded);
-      if (outcome == Outcome.CONFLICT && trySearch(pending, request, record)) {
+      // Searches and deferrals concern the values after an edit.
+      Request resolved = request;
+      if (record != null && request.hasEdit()) {
+        Resize resize = createResize(request, record);
+        record = resize.record();
+        resolved = request.toBuilder().setBandwidthMbps(resize.bandwidthMbps()).build();
+      }
+      if (outcome == Outcome.CONFLICT
+          && trySearch(pending, request, resolved.getBandwidthMbps(), record)) {
         return;
       }
       outcome =
           refusalDeferrals.checkOutcome(
-              pending, request, record, outcome, () -> restartRequest(pending, request));
+              pending, resolved, record, outcome, () -> restartRequest(pending, request));
       if (outcome == null) {
         return;
       }
@@ -260,13 +272,26 @@ final class RequestRules {
         || state.getInventory().getSwitchAttributes(switchIndex).supportsOverlappingPrefixes();
   }
 
-  private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord record) {
-    long bandwidthMbps = request.getBandwidthMbps();
+  private static Resize createResize(Request request, ReservationRecord record) {
+    return Resize.of(
+        record,
+        request.getBandwidthMbps(),
+        request.hasEdit() ? WireValues.decodeEdit(request.getEdit()) : DemandEdit.NONE);
+  }
+
+  private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord stored) {
+    Resize resize = createResize(request, stored);
+    ReservationRecord record = resize.record();
+    long bandwidthMbps = resize.bandwidthMbps();
     boolean isAwaited = isAwaited(pending, record.demand());
-    if (!state.getBookings().fitsCurrentPath(record, bandwidthMbps)) {
-      Outcome outcome = moveRecord(pending, request, record, isAwaited);
-      // If the resize needs no path, restoration finds one for the smaller bandwidth later.
-      if (outcome == Outcome.APPLIED || !record.canResizeWithoutPath(bandwidthMbps)) {
+    boolean isEdited = request.hasEdit() && !record.demand().equals(stored.demand());
+    long addedBytes = isEdited ? estimateOptionBytes(record) - estimateOptionBytes(stored) : 0;
+    if (addedBytes > 0 && addedBytes > pending.getMemoryBudget().computeFreeBytes(state)) {
+      return Outcome.STATE_FULL;
+    }
+    if (!resize.keepsPath(state.getBookings()) && !isBestPathInUse(request, resize)) {
+      Outcome outcome = moveRecord(pending, request, resize, isAwaited);
+      if (outcome == Outcome.APPLIED || !resize.isPathOptional()) {
         return outcome;
       }
     } else if (SwitchShortage.findForRequest(
@@ -274,21 +299,41 @@ final class RequestRules {
         != null) {
       return Outcome.NO_CAPACITY;
     }
+    if (isEdited) {
+      log.getWriter().addSetDemand(record.demand());
+    }
     // Of two writes with one expected_revision, only the first may succeed.
-    if (bandwidthMbps != record.bandwidthMbps() || request.getExpectedRevision() != 0) {
+    if (bandwidthMbps != record.bandwidthMbps()
+        || (request.getExpectedRevision() != 0 && !request.hasEdit())) {
       unconfirmedResizes.addResize(record, log.getWriter().getSequence(), bandwidthMbps);
       log.getWriter().addResize(record.slot(), bandwidthMbps, isAwaited);
+    } else if (isEdited || request.getExpectedRevision() != 0) {
+      log.getWriter().addKeepConfirmations(record.slot());
     }
     return Outcome.APPLIED;
   }
 
+  private static long estimateOptionBytes(ReservationRecord record) {
+    return StateSize.estimateOptionBytes(record.demand().options().toFields().length);
+  }
+
+  /** Returns whether the search of a reroute has found the current path. */
+  private static boolean isBestPathInUse(Request request, Resize resize) {
+    PathVersion path = resize.record().getCurrentPath();
+    return resize.edit().reroutes()
+        && path != null
+        && request.getCandidatesCount() > 0
+        && request.getCandidates(0).getLinksList().equals(IntList.of(path.links()));
+  }
+
   private Outcome moveRecord(
-      PendingProposal pending, Request request, ReservationRecord record, boolean isAwaited) {
-    // A search is valid only for the endpoints and delay bound for which it was made.
+      PendingProposal pending, Request request, Resize resize, boolean isAwaited) {
+    ReservationRecord record = resize.record();
+    // A search is valid only for the demand for which it was made.
     if (!isSearchUsable(request) || !hasSameDemand(request, record)) {
       return Outcome.CONFLICT;
     }
-    long bandwidthMbps = request.getBandwidthMbps();
+    long bandwidthMbps = resize.bandwidthMbps();
     return request.hasRefusal()
         ? pathRules.checkRefusal(
             request.getRefusal(), PathRequirement.ofRequest(record.demand(), bandwidthMbps, record))
@@ -314,7 +359,10 @@ final class RequestRules {
   }
 
   private boolean trySearch(
-      PendingProposal pending, Request request, @Nullable ReservationRecord record) {
+      PendingProposal pending,
+      Request request,
+      long bandwidthMbps,
+      @Nullable ReservationRecord record) {
     // The origin has validated the endpoints only in its own inventory, which is also committed.
     if (!hasCurrentInventory(request) || (record != null && !record.canAddPath())) {
       return false;
@@ -322,7 +370,7 @@ final class RequestRules {
     LinkBookings bookings = state.getBookings();
     return searches.<Request>trySearch(
         pending,
-        search -> searchAgain(search, bookings, request, record),
+        search -> searchAgain(search, bookings, request, bandwidthMbps, record),
         searched -> decideRequest(pending, searched),
         () -> decideRequest(pending, request));
   }
@@ -332,6 +380,7 @@ final class RequestRules {
       PathSearch search,
       LinkBookings bookings,
       Request request,
+      long bandwidthMbps,
       @Nullable ReservationRecord record) {
     Demand demand = record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
     Request.Builder searched =
@@ -340,7 +389,7 @@ final class RequestRules {
             .clearRefusal()
             .setDemand(WireValues.encodeDemand(demand));
     return switch (search.findPath(
-        bookings, PathRequirement.ofRequest(demand, request.getBandwidthMbps(), record))) {
+        bookings, PathRequirement.ofRequest(demand, bandwidthMbps, record))) {
       case PathResult.Found(int[] links) ->
           searched.addCandidates(Route.newBuilder().addAllLinks(IntList.of(links))).build();
       case PathResult.NoCapacity(int[] fullLinks) ->

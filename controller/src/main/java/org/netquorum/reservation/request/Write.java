@@ -11,14 +11,17 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.PathPlanner.Plan;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.Resize;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathResult;
 import org.netquorum.runtime.ClientId;
@@ -193,8 +196,10 @@ final class Write implements ProposalTracker.Proposer {
       failWrite(ReservationLog.createOverloadError());
       return;
     }
-    if (request.endpoints() != null
-        && firstJob.search == null
+    // A name may be refused only in an inventory that is as new as the request.
+    if ((request.endpoints() == null
+            ? request.edit().exclusions() != null
+            : firstJob.search == null)
         && !request.isCancelled().getAsBoolean()) {
       readInventory();
     } else {
@@ -244,12 +249,21 @@ final class Write implements ProposalTracker.Proposer {
     if (finished != null && !finished.isBasedOn(inventory)) {
       finished = null;
     }
-    ReservationRecord record =
-        request.kind() == Request.Kind.RELEASE ? null : state.findRecord(request.id());
     WriteRequest.Endpoints endpoints = request.endpoints();
+    Resize resize = findResize();
+    ReservationRecord record = resize == null ? null : resize.record();
     if (endpoints == null) {
-      demand = record == null ? null : record.demand();
+      demand = resize == null ? null : resize.record().demand();
+      String problem =
+          demand == null || request.edit().exclusions() == null
+              ? null
+              : ExcludedLinks.describeWrongName(inventory, demand);
+      if (problem != null) {
+        refuseEndpoints(Arguments.createError(problem));
+        return;
+      }
     } else {
+      record = state.findRecord(request.id());
       try {
         demand = finished == null ? endpoints.resolve(inventory) : finished.demand();
         if (record == null) {
@@ -266,7 +280,7 @@ final class Write implements ProposalTracker.Proposer {
         return;
       }
     }
-    if (demand == null || !needsSearch(record)) {
+    if (demand == null || !(endpoints == null ? needsSearch(resize) : record == null)) {
       proposeAttempt(attempts.createAttempt(dispatcher.allocateAttemptId(), demand));
     } else if (record != null && !record.canAddPath()) {
       context.counters().increment(Counter.PATH_LIMIT);
@@ -274,8 +288,7 @@ final class Write implements ProposalTracker.Proposer {
     } else if (firstJob != null && finished != null) {
       finishSearch(firstJob);
     } else {
-      startSearch(
-          new WriteSearch(bookings, demand, request.bandwidthMbps(), record), /* isLong= */ false);
+      startSearch(createSearch(demand), /* isLong= */ false);
     }
   }
 
@@ -309,19 +322,33 @@ final class Write implements ProposalTracker.Proposer {
     }
   }
 
-  private boolean needsSearch(@Nullable ReservationRecord record) {
-    if (record == null || request.kind() != Request.Kind.RESIZE) {
-      return record == null && request.kind() == Request.Kind.RESERVE;
+  /** Returns null unless this is a resize of a record that exists. */
+  private @Nullable Resize findResize() {
+    ReservationRecord record =
+        request.kind() == Request.Kind.RESIZE ? state.findRecord(request.id()) : null;
+    return record == null ? null : Resize.of(record, request.bandwidthMbps(), request.edit());
+  }
+
+  private WriteSearch createSearch(Demand searched) {
+    Resize resize = findResize();
+    return resize == null
+        ? new WriteSearch(state.getBookings(), searched, request.bandwidthMbps(), null)
+        : new WriteSearch(state.getBookings(), searched, resize.bandwidthMbps(), resize.record());
+  }
+
+  private boolean needsSearch(@Nullable Resize resize) {
+    if (resize == null) {
+      return false;
     }
-    long bandwidthMbps = request.bandwidthMbps();
+    ReservationRecord record = resize.record();
     long expectedRevision = request.expectedRevision();
     boolean isOutdated =
         expectedRevision != 0
             && expectedRevision < record.revision()
             && !record.matchesRevision(expectedRevision);
     return !isOutdated
-        && !state.getBookings().fitsCurrentPath(record, bandwidthMbps)
-        && (record.canAddPath() || !record.canResizeWithoutPath(bandwidthMbps));
+        && !resize.keepsPath(state.getBookings())
+        && (record.canAddPath() || !resize.isPathOptional());
   }
 
   /**
@@ -358,7 +385,8 @@ final class Write implements ProposalTracker.Proposer {
     } else if (plan == null) {
       startSearch(search, /* isLong= */ true);
     } else if (plan.result() instanceof PathResult.StaleView
-        && (record == null || !record.canResizeWithoutPath(request.bandwidthMbps()))) {
+        && (record == null
+            || !new Resize(record, search.bandwidthMbps(), request.edit()).isPathOptional())) {
       waitForFreshView();
     } else {
       Inventory inventory = search.bookings().getInventory();
@@ -456,13 +484,7 @@ final class Write implements ProposalTracker.Proposer {
       reply.sendRefusal(index, WriteErrors.createRefusal(outcome, request, context));
       return;
     }
-    ReservationRecord record =
-        request.kind() == Request.Kind.RESIZE ? state.findRecord(request.id()) : null;
-    var analysis =
-        new RefusalAnalysis(
-            context.planner(),
-            new WriteSearch(state.getBookings(), demand, request.bandwidthMbps(), record),
-            proposedPlan);
+    var analysis = new RefusalAnalysis(context.planner(), createSearch(demand), proposedPlan);
     Reason reason = outcome == Outcome.NO_PATH ? Reason.NO_PATH : Reason.NO_CAPACITY;
     dispatcher
         .getExplainer()

@@ -3,6 +3,7 @@ package org.netquorum.reservation.request;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandEdit;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.PathPlanner.Plan;
@@ -87,6 +88,9 @@ final class WriteAttempts {
           .setDemand(WireValues.encodeDemand(Objects.requireNonNull(demand)));
     } else if (request.kind() == Request.Kind.RESIZE) {
       attempt.setInventoryRevision(state.getInventory().getRevision());
+      if (!request.edit().equals(DemandEdit.NONE)) {
+        attempt.setEdit(WireValues.encodeEdit(request.edit()));
+      }
     }
     return attempt;
   }

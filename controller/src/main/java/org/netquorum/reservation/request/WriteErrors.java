@@ -42,7 +42,10 @@ final class WriteErrors {
       case NO_CAPACITY ->
           new ApiException(
               Reason.NO_CAPACITY,
-              "bandwidth_mbps " + request.bandwidthMbps() + " fitted on no path for " + id);
+              "bandwidth_mbps"
+                  + (request.bandwidthMbps() == 0 ? "" : " " + request.bandwidthMbps())
+                  + " fitted on no path for "
+                  + id);
       case LABELS_EXHAUSTED ->
           new ApiException(Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
       case STATE_FULL -> context.stateLimit().createReserveRefusal();

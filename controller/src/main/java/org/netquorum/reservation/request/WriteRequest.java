@@ -1,11 +1,13 @@
 package org.netquorum.reservation.request;
 
+import com.google.common.hash.Hashing;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandEdit;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchStateTable;
@@ -13,6 +15,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.runtime.WorkClass;
 
@@ -25,6 +28,7 @@ import org.netquorum.runtime.WorkClass;
  * @param endpoints null unless {@code kind} is {@code RESERVE}
  * @param expectedRevision the revision that the reservation must have, or 0 for any
  * @param cancelRequestId the {@code requestId} of the reserve that a release cancels, or 0
+ * @param edit what a resize also changes; its {@code bandwidthMbps} may then be 0 to keep it
  * @param isDryRun whether a reserve only asks for its outcome
  * @param isCancelled whether the caller has stopped waiting
  */
@@ -38,6 +42,7 @@ public record WriteRequest(
     long expectedRevision,
     long cancelRequestId,
     boolean waitsForInstall,
+    DemandEdit edit,
     boolean isDryRun,
     BooleanSupplier isCancelled) {
   /** Creates a write that is not a dry run. */
@@ -62,7 +67,24 @@ public record WriteRequest(
         expectedRevision,
         cancelRequestId,
         waitsForInstall,
+        DemandEdit.NONE,
         /* isDryRun= */ false,
+        isCancelled);
+  }
+
+  public WriteRequest withEdit(DemandEdit newEdit) {
+    return new WriteRequest(
+        kind,
+        id,
+        requestId,
+        retryAgeMillis,
+        bandwidthMbps,
+        endpoints,
+        expectedRevision,
+        cancelRequestId,
+        waitsForInstall,
+        newEdit,
+        isDryRun,
         isCancelled);
   }
 
@@ -78,6 +100,7 @@ public record WriteRequest(
         expectedRevision,
         cancelRequestId,
         /* waitsForInstall= */ false,
+        edit,
         /* isDryRun= */ true,
         isCancelled);
   }
@@ -98,6 +121,10 @@ public record WriteRequest(
     long key =
         ReservationKeys.hashValues(
             seed, ReservationKeys.hashId(id), kind.getNumber(), bandwidthMbps);
+    if (!edit.equals(DemandEdit.NONE)) {
+      byte[] fields = WireValues.encodeEdit(edit).toByteArray();
+      key = ReservationKeys.hashValues(key, Hashing.murmur3_128().hashBytes(fields).asLong());
+    }
     if (endpoints == null) {
       return expectedRevision == 0 && cancelRequestId == 0
           ? key

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
@@ -166,6 +167,8 @@ public final class BlockReader {
     switch (operation) {
       case CREATE, MOVE, RESIZE, RELEASE -> readRevision(operation);
       case CLOSE_NOTICES -> {}
+      case SET_DEMAND -> readDemand();
+      case KEEP_CONFIRMATIONS -> slot = readInt();
       case MARK_DOWN, SET_DOWN_REASON -> {
         slot = readInt();
         downReason = DOWN_REASONS[readAddedField("down reason", DOWN_REASONS.length)];
@@ -440,6 +443,13 @@ public final class BlockReader {
       record.addLeg(LegRole.REVERSE_PRIMARY);
       record.setReverseBindingLabel(reverseBindingLabel);
     }
+  }
+
+  /** Returns the change that a {@code SET_DEMAND} makes. */
+  Consumer<RecordBuffer> decodeDemandChange() {
+    long delayMicros = maxDelayMicros;
+    int[] fields = Arrays.copyOf(optionFields, optionFieldCount);
+    return record -> record.setDemand(delayMicros, fields);
   }
 
   /** Makes the paths of a {@code CREATE} or {@code MOVE} the current ones of their legs. */

@@ -122,6 +122,21 @@ public final class BlockWriter {
     writeLong(bandwidthMbps);
   }
 
+  /**
+   * Gives the next operation's record the delay bound and the options of {@code demand}. That
+   * operation, or {@link #addKeepConfirmations}, creates the one revision that shows both changes.
+   */
+  public void addSetDemand(Demand demand) {
+    writeTag(Operation.SET_DEMAND);
+    writeDemand(demand);
+  }
+
+  /** Creates a revision that changes no rule, so each confirmed leg stays confirmed. */
+  public void addKeepConfirmations(int slot) {
+    writeTag(Operation.KEEP_CONFIRMATIONS);
+    writeInt(slot);
+  }
+
   /** Makes the record {@code RELEASED}, which frees its id and match but none of its paths. */
   public void addRelease(int slot, boolean isAwaited) {
     startRevision(Operation.RELEASE, slot, isAwaited);

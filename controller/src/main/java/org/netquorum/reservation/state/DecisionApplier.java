@@ -54,6 +54,9 @@ final class DecisionApplier {
   private long logIndex;
   private long sequence;
 
+  /** The {@code SET_DEMAND} that belongs to the next operation. */
+  private @Nullable Consumer<RecordBuffer> demandChange;
+
   DecisionApplier(ReplicaState state, Observer observer) {
     this.state = state;
     this.observer = observer;
@@ -72,6 +75,11 @@ final class DecisionApplier {
         case CREATE -> createRecord(reader);
         case MOVE -> moveRecord(reader);
         case RESIZE -> resizeRecord(reader);
+        case SET_DEMAND -> demandChange = reader.decodeDemandChange();
+        case KEEP_CONFIRMATIONS -> {
+          loadUnreleasedRecord(reader.getSlot());
+          reviseConfirmedRecord(reader.getSlot());
+        }
         case RELEASE ->
             deactivateRecord(reader.getSlot(), Phase.RELEASED, DownReason.NONE, reader.isAwaited());
         case MARK_DOWN ->
@@ -234,6 +242,11 @@ final class DecisionApplier {
       throw new IllegalStateException("the record in slot " + slot + " is not DOWN");
     }
     after.setDownReason(reason);
+    reviseConfirmedRecord(slot);
+  }
+
+  /** Publishes a revision that changes no rule. */
+  private void reviseConfirmedRecord(int slot) {
     reviseRecord(/* isAwaited= */ false, 0);
     for (LegRole role : LegRole.ALL) {
       if (before.hasLeg(role) && before.getConfirmedRevision(role) == before.getRevision()) {
@@ -517,6 +530,10 @@ final class DecisionApplier {
     loadRecord(slot);
     if (before.getPhase() == Phase.RELEASED) {
       throw new IllegalStateException("the record in slot " + slot + " is released");
+    }
+    if (demandChange != null) {
+      demandChange.accept(after);
+      demandChange = null;
     }
   }
 

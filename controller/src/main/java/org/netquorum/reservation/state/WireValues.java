@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandEdit;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.Leg;
@@ -16,6 +18,7 @@ import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.StoredDemand;
+import org.netquorum.reservation.wire.StoredEdit;
 import org.netquorum.reservation.wire.StoredMatch;
 import org.netquorum.reservation.wire.StoredOptions;
 import org.netquorum.reservation.wire.StoredRecord;
@@ -71,6 +74,26 @@ public final class WireValues {
                 match.getEgressVlan())
             : null,
         stored.hasOptions() ? decodeOptions(stored.getOptions()) : DemandOptions.DEFAULT);
+  }
+
+  public static StoredEdit encodeEdit(DemandEdit edit) {
+    StoredEdit.Builder stored = StoredEdit.newBuilder().setReroutes(edit.reroutes());
+    Optional.ofNullable(edit.maxDelayMicros()).ifPresent(stored::setMaxDelayMicros);
+    Optional.ofNullable(edit.priority()).ifPresent(stored::setPriority);
+    Optional.ofNullable(edit.description()).ifPresent(stored::setDescription);
+    Optional.ofNullable(edit.exclusions())
+        .map(exclusions -> encodeOptions(DemandOptions.DEFAULT.withExclusions(exclusions)))
+        .ifPresent(stored::setExclusions);
+    return stored.build();
+  }
+
+  public static DemandEdit decodeEdit(StoredEdit stored) {
+    return new DemandEdit(
+        stored.hasMaxDelayMicros() ? stored.getMaxDelayMicros() : null,
+        stored.hasPriority() ? stored.getPriority() : null,
+        stored.hasExclusions() ? decodeOptions(stored.getExclusions()).exclusions() : null,
+        stored.hasDescription() ? stored.getDescription() : null,
+        stored.getReroutes());
   }
 
   private static StoredOptions encodeOptions(DemandOptions options) {

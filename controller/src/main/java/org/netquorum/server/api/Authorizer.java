@@ -42,6 +42,7 @@ final class Authorizer implements ServerInterceptor {
       Map.ofEntries(
           assignRole(ReservationServiceGrpc.getReserveMethod(), Role.APPLICATION),
           assignRole(ReservationServiceGrpc.getResizeMethod(), Role.APPLICATION),
+          assignRole(ReservationServiceGrpc.getRerouteMethod(), Role.APPLICATION),
           assignRole(ReservationServiceGrpc.getReleaseMethod(), Role.APPLICATION),
           assignRole(ReservationServiceGrpc.getGetReservationMethod(), Role.READER),
           assignRole(ReservationServiceGrpc.getListReservationsMethod(), Role.READER),

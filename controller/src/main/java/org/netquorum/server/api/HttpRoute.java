@@ -41,6 +41,10 @@ record HttpRoute(
               HttpMethod.GET,
               "/v1/reservations",
               ReservationServiceGrpc.getListReservationsMethod()),
+          create(
+              HttpMethod.POST,
+              "/v1/reservations/{id}/reroute",
+              ReservationServiceGrpc.getRerouteMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
           create(
               HttpMethod.GET,

@@ -1,14 +1,17 @@
 package org.netquorum.server.service;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Exclusions;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.model.DemandEdit;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.reservation.Arguments;
@@ -33,8 +36,7 @@ final class RequestParser {
     refuseUnsupported("priority", request.hasPriority());
     Arguments.checkName("source", request.getSource());
     Arguments.checkName("destination", request.getDestination());
-    long maxDelayMicros =
-        Arguments.checkRange("max_delay_us", request.getMaxDelayUs(), 1, Long.MAX_VALUE);
+    long maxDelayMicros = checkDelay(request.getMaxDelayUs());
     WriteRequest.Endpoints endpoints =
         new WriteRequest.Endpoints(
             request.getSource(),
@@ -45,7 +47,7 @@ final class RequestParser {
                 .withService(request.getBidirectional(), MatchParser.parsePayload(request))
                 .withExclusions(parseExclusions(request.getExclude()))
                 .withAllowOverlap(request.getAllowOverlap())
-                .withDescription(parseDescription(request)));
+                .withDescription(parseDescription(request.getDescriptionBytes())));
     return createWrite(
         Request.Kind.RESERVE,
         request.getId(),
@@ -59,20 +61,40 @@ final class RequestParser {
   }
 
   static WriteRequest parseResize(ResizeRequest request) {
-    refuseUnsupported("max_delay_us", request.hasMaxDelayUs());
-    refuseUnsupported("description", request.hasDescription());
     refuseUnsupported("priority", request.hasPriority());
-    refuseUnsupported("exclude", request.hasExclude());
+    DemandEdit edit =
+        new DemandEdit(
+            request.hasMaxDelayUs() ? checkDelay(request.getMaxDelayUs()) : null,
+            /* priority= */ null,
+            request.hasExclude() ? parseExclusions(request.getExclude()) : null,
+            request.hasDescription() ? parseDescription(request.getDescriptionBytes()) : null,
+            /* reroutes= */ false);
+    boolean keepsBandwidth = request.getBandwidthMbps() == 0 && !edit.equals(DemandEdit.NONE);
     return createWrite(
-        Request.Kind.RESIZE,
-        request.getId(),
-        request.getRequestId(),
-        request.getRetryAgeMs(),
-        checkBandwidth(request.getBandwidthMbps()),
-        null,
-        request.getExpectedRevision(),
-        /* cancelRequestId= */ 0,
-        request.getWaitFor());
+            Request.Kind.RESIZE,
+            request.getId(),
+            request.getRequestId(),
+            request.getRetryAgeMs(),
+            keepsBandwidth ? 0 : checkBandwidth(request.getBandwidthMbps()),
+            null,
+            request.getExpectedRevision(),
+            /* cancelRequestId= */ 0,
+            request.getWaitFor())
+        .withEdit(edit);
+  }
+
+  static WriteRequest parseReroute(RerouteRequest request) {
+    return createWrite(
+            Request.Kind.RESIZE,
+            request.getId(),
+            request.getRequestId(),
+            request.getRetryAgeMs(),
+            /* bandwidthMbps= */ 0,
+            null,
+            request.getExpectedRevision(),
+            /* cancelRequestId= */ 0,
+            request.getWaitFor())
+        .withEdit(DemandEdit.REROUTE);
   }
 
   static WriteRequest parseRelease(ReleaseRequest request) {
@@ -146,13 +168,17 @@ final class RequestParser {
         .toList();
   }
 
-  private static String parseDescription(ReserveRequest request) {
-    int byteCount = request.getDescriptionBytes().size();
+  private static String parseDescription(ByteString text) {
+    int byteCount = text.size();
     if (byteCount > MAX_DESCRIPTION_BYTES) {
       throw Arguments.createError(
           "description has " + byteCount + " bytes; the limit is " + MAX_DESCRIPTION_BYTES);
     }
-    return request.getDescription();
+    return text.toStringUtf8();
+  }
+
+  private static long checkDelay(long maxDelayMicros) {
+    return Arguments.checkRange("max_delay_us", maxDelayMicros, 1, Long.MAX_VALUE);
   }
 
   private static long checkBandwidth(long bandwidthMbps) {

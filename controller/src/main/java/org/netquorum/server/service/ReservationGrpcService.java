@@ -11,6 +11,7 @@ import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
+import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
@@ -74,6 +75,15 @@ public final class ReservationGrpcService
         observer,
         () ->
             submitWrite(RequestParser.parseResize(request))
+                .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
+  }
+
+  @Override
+  public void reroute(RerouteRequest request, StreamObserver<Reservation> observer) {
+    Replies.reply(
+        observer,
+        () ->
+            submitWrite(RequestParser.parseReroute(request))
                 .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
   }
 
