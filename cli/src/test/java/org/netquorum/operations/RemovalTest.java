@@ -76,7 +76,7 @@ class RemovalTest {
       assertEquals(Set.of("transit"), TestCluster.listReservations(cluster.client).keySet());
       emulators.setSwitchUp("e", true).get();
       waitUntil(
-          () -> countRules(emulators), Map.of("a", 1, "b", 0, "c", 1, "d", 1, "e", 0)::equals);
+          () -> countRules(emulators), Map.of("a", 1, "b", 0, "c", 2, "d", 1, "e", 0)::equals);
 
       cluster.runCommand("topology", "remove-link", "d", "1").assertFailure("\"transit\"");
       cluster.runCommand("topology", "remove-link", "d", "1", "--force").assertSuccess();

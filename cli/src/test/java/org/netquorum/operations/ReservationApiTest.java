@@ -257,8 +257,9 @@ class ReservationApiTest {
 
   @Test
   void pathsLeaveASwitchWithAFullTable() throws Exception {
-    client.reserve(createRequest("old").build());
-    waitUntil(() -> getReservation("old"), value -> isInstalledOn(value, "abc"));
+    // The other direction, so that "r" needs a rule of b that does not exist yet.
+    client.reserve(createRequest("old").setSource("c").setDestination("a").build());
+    waitUntil(() -> getReservation("old"), value -> isInstalledOn(value, "cba"));
     emulators.setTableLimit("b", 0);
     try {
       client.reserve(createRequest("r").build());

@@ -65,9 +65,15 @@ class SwitchFaultTest {
             .setDestination("b")
             .setWaitFor(ReservationState.COMMITTED)
             .build());
-    commitReservation("all-lost");
+    // No other test uses this direction, so the path needs a rule of b that does not exist yet.
+    cluster.client.reserve(
+        TestCluster.createRequest("all-lost")
+            .setSource("c")
+            .setDestination("a")
+            .setWaitFor(ReservationState.COMMITTED)
+            .build());
     assertEquals(
-        List.of("a", "d", "c"),
+        List.of("c", "d", "a"),
         waitUntilInstalled("all-lost").getPathList().stream().map(Hop::getSwitch).toList());
     waitUntilReported(".*b does not answer barrier requests.*");
     emulators.withholdBarrierReplies("b", 0);

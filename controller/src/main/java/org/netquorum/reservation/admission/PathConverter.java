@@ -95,7 +95,7 @@ final class PathConverter {
       slotsOnSmallLinks.clear(slot);
       convertRecord(slot, /* toSegments= */ false);
     }
-    int slotLimit = state.getSlotLimit();
+    int slotLimit = state.hasPerHopPaths() ? state.getSlotLimit() : 0;
     for (int count = 0; count < slotLimit && canVisit(count); count++) {
       nextSlot = nextSlot < slotLimit ? nextSlot : 0;
       convertRecord(nextSlot++, /* toSegments= */ true);

@@ -166,6 +166,10 @@ public final class ReplicaState {
     return store.index;
   }
 
+  public boolean hasPerHopPaths() {
+    return store.size.getPerHopRuleCount() > 0;
+  }
+
   public SharedRuleStore getSharedRules() {
     return store.sharedRules;
   }

@@ -35,6 +35,7 @@ public final class StateSize {
   private long heapBytes;
   private long overlapBytes;
   private long sharedHopCount;
+  private long perHopRuleCount;
   private long[] ingressBytesBySwitch = LongArrays.EMPTY_ARRAY;
 
   public static long estimateRecordBytes(int idLength, boolean hasMatch, int hopCount) {
@@ -56,6 +57,7 @@ public final class StateSize {
     copy.heapBytes = heapBytes;
     copy.overlapBytes = overlapBytes;
     copy.sharedHopCount = sharedHopCount;
+    copy.perHopRuleCount = perHopRuleCount;
     copy.ingressBytesBySwitch = ingressBytesBySwitch.clone();
     return copy;
   }
@@ -67,6 +69,10 @@ public final class StateSize {
       sum += getIngressBytes(sources.getInt(index));
     }
     return sum;
+  }
+
+  long getPerHopRuleCount() {
+    return perHopRuleCount;
   }
 
   int getDownCount() {
@@ -122,6 +128,7 @@ public final class StateSize {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
+      perHopRuleCount += (long) sign * record.getLinkLabelCount(path);
       sharedHopCount += record.hasSegments(path) ? sign * record.getHopCount(path) : 0;
     }
     ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);

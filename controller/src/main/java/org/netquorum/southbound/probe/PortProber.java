@@ -198,6 +198,10 @@ final class PortProber extends ProbeScheduler.Task {
     timeoutNanos = probes.scheduler.getNanos() + timeoutMillis * MILLISECOND_NANOS;
     scheduleStep(priority, timeoutMillis);
     if (stage == Stage.VERIFYING) {
+      if (attemptCount == 1 && result.state() == State.PENDING && result.mtuBytes() == 0) {
+        // It returns first, so the paths that wait for this link can have segments from the start.
+        parent.sendProbe(port, nonce, MAX_MTU_BYTES);
+      }
       boolean isFullSize =
           attemptCount == 1
               && result.state() == State.VERIFIED
