@@ -234,6 +234,12 @@ final class ReservationCommands {
         description = "Store this text with the reservation.")
     private String description = "";
 
+    @Option(
+        names = "--priority",
+        paramLabel = "N",
+        description = "From 0, the highest, to 7. It may preempt lower ones. Default: 4.")
+    private @Nullable Integer priority;
+
     @Override
     Reservation sendRequest(NetquorumClient client) {
       ReserveRequest.Builder request =
@@ -259,6 +265,9 @@ final class ReservationCommands {
               .build();
       if (egressVlan != null) {
         match = match.toBuilder().setEgressVlan(egressVlan).build();
+      }
+      if (priority != null) {
+        request.setPriority(priority);
       }
       if (payload != null) {
         request.setPayload(Payload.valueOf(payload.name()));
@@ -378,6 +387,7 @@ final class ReservationCommands {
         "DOWN_REASON",
         "CHANGED_AT",
         "SERVICE",
+        "PRIORITY",
         "DESCRIPTION");
   }
 
@@ -396,6 +406,7 @@ final class ReservationCommands {
         reservation.getDownReasonValue() == 0 ? "" : reservation.getDownReason(),
         reservation.getChangedAt(),
         formatService(reservation),
+        reservation.hasPriority() ? reservation.getPriority() : "",
         reservation.getDescription());
   }
 

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
 import org.netquorum.api.ListTokensResponse;
@@ -40,10 +41,20 @@ final class TokenCommand {
     @Option(names = "--role", required = true, description = "reader, application or operator.")
     private String role;
 
+    @Option(
+        names = "--highest-priority",
+        paramLabel = "N",
+        description = "Let an application request priorities up to N, from 0 to the default of 4.")
+    private @Nullable Integer highestPriority;
+
     @Override
     CreateTokenResponse sendRequest(NetquorumClient client) {
-      return client.createToken(
-          CreateTokenRequest.newBuilder().setName(name).setRole(role).build());
+      CreateTokenRequest.Builder request =
+          CreateTokenRequest.newBuilder().setName(name).setRole(role);
+      if (highestPriority != null) {
+        request.setHighestPriority(highestPriority);
+      }
+      return client.createToken(request.build());
     }
 
     @Override
@@ -61,8 +72,14 @@ final class TokenCommand {
 
     @Override
     void printResponse(ListTokensResponse response, PrintWriter output) {
-      Table table = new Table("NAME", "ROLE");
-      response.getTokensList().forEach(token -> table.addRow(token.getName(), token.getRole()));
+      Table table = new Table("NAME", "ROLE", "HIGHEST_PRIORITY");
+      response
+          .getTokensList()
+          .forEach(token ->
+              table.addRow(
+                  token.getName(),
+                  token.getRole(),
+                  token.hasHighestPriority() ? token.getHighestPriority() : ""));
       table.print(output);
     }
   }

@@ -25,5 +25,7 @@ public enum DecisionCause {
   /** The probes of a link of the path do not return. */
   LINK_SUSPECT,
   /** The operator has drained a link or switch of the path. */
-  DRAIN
+  DRAIN,
+  /** A reservation of a higher priority needs the bandwidth. */
+  PREEMPTION
 }

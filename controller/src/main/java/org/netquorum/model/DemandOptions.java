@@ -25,7 +25,9 @@ public record DemandOptions(
     Exclusions exclusions,
     String description,
     String tenant) {
+  public static final int HIGHEST_PRIORITY = 0;
   public static final int DEFAULT_PRIORITY = 4;
+  public static final int LOWEST_PRIORITY = 7;
   public static final DemandOptions DEFAULT =
       new DemandOptions(
           false, false, Payload.IPV4, DEFAULT_PRIORITY, Protection.NONE, Exclusions.NONE, "", "");
@@ -76,6 +78,11 @@ public record DemandOptions(
   public DemandOptions withExclusions(Exclusions value) {
     return new DemandOptions(
         allowOverlap, bidirectional, payload, priority, protection, value, description, tenant);
+  }
+
+  public DemandOptions withPriority(int value) {
+    return new DemandOptions(
+        allowOverlap, bidirectional, payload, value, protection, exclusions, description, tenant);
   }
 
   public DemandOptions withDescription(String value) {

@@ -1,7 +1,10 @@
 package org.netquorum.reservation;
 
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.admission.PathSearch;
@@ -28,6 +31,12 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
           case PathResult.NoPath _, PathResult.StaleView _ -> Counter.REPAIR_FAILED;
         });
     return result;
+  }
+
+  @Override
+  public int @Nullable [] findLinks(
+      LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration) {
+    return planner.findFreshLinks(bookings, demand, hasCapacity, isRestoration);
   }
 
   @Override

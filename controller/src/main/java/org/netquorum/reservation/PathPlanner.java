@@ -339,6 +339,20 @@ public final class PathPlanner {
         : List.of(createRoute(bestLinks), createRoute(alternative));
   }
 
+  /** Returns the best path across fresh links that {@code hasCapacity} accepts, or null. */
+  public int @Nullable [] findFreshLinks(
+      LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration) {
+    DemandLinks links = getDemandLinks(bookings.getInventory(), demand);
+    return findLinks(
+            bookings,
+            demand,
+            hasCapacity,
+            isRestoration
+                ? links.restrictRestoration(linkStates::getState)
+                : links.getRequestView()::getState)
+        .links();
+  }
+
   private SearchResult findLinks(
       LinkBookings bookings,
       Demand demand,

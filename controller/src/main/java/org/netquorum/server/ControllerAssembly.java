@@ -361,7 +361,12 @@ public final class ControllerAssembly {
     Lifecycle lifecycle = new Lifecycle(log, ownership, memberProbe);
     return List.of(
         new ReservationGrpcService(
-            stateThread, reservations, reservationFeed, encoder, backgroundPool),
+            stateThread,
+            reservations,
+            reservationFeed,
+            encoder,
+            backgroundPool,
+            tokens::getHighestPriority),
         new InventoryGrpcService(
             stateThread, reservations, view.getLinkStates(), discovery, backgroundPool),
         new OwnershipGrpcService(

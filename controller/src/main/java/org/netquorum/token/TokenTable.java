@@ -15,6 +15,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.wire.NameWrite;
@@ -35,7 +36,7 @@ public final class TokenTable {
   private static final int MAX_RECENT_WRITE_COUNT = 1024;
 
   private final TokenState state;
-  private final Set<Long> tokenIds = new HashSet<>();
+  private final Map<Long, TokenRecord> tokensById = new HashMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new HashMap<>();
   private final Map<String, TokenRecord> tokensByName = new HashMap<>();
 
@@ -44,7 +45,7 @@ public final class TokenTable {
     for (TokenRecord token : state.getTokensList()) {
       tokensByHash.put(token.getSha256(), token);
       tokensByName.put(token.getName(), token);
-      tokenIds.add(truncateHash(token.getSha256()));
+      tokensById.put(truncateHash(token.getSha256()), token);
     }
   }
 
@@ -136,7 +137,16 @@ public final class TokenTable {
   }
 
   boolean containsTokenId(long tokenId) {
-    return tokenIds.contains(tokenId);
+    return tokensById.containsKey(tokenId);
+  }
+
+  /** Returns the highest priority that the token may give a reservation. */
+  public int getHighestPriority(long tokenId) {
+    TokenRecord token = tokensById.getOrDefault(tokenId, TokenRecord.getDefaultInstance());
+    if (isOperator(token)) {
+      return DemandOptions.HIGHEST_PRIORITY;
+    }
+    return token.hasHighestPriority() ? token.getHighestPriority() : DemandOptions.DEFAULT_PRIORITY;
   }
 
   /** Returns an upper bound on the log index of the last creation or revocation of {@code name}. */

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Link;
@@ -27,6 +28,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.migration.MigratingStateMachine;
+import org.netquorum.model.Demand;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Gate;
 import org.netquorum.model.GateListener;
@@ -242,6 +244,12 @@ final class ScriptedCluster {
     @Override
     public PathResult findPath(LinkBookings bookings, PathRequirement path) {
       return leaderRepairs ? search.findPath(bookings, path) : new PathResult.StaleView();
+    }
+
+    @Override
+    public int[] findLinks(
+        LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration) {
+      return search.findLinks(bookings, demand, hasCapacity, isRestoration);
     }
 
     @Override

@@ -1,7 +1,10 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -11,6 +14,13 @@ import org.netquorum.routing.PathResult;
 /** The searches for proposals that have lost a race, in the leader's view. Thread-safe. */
 public interface PathSearch {
   PathResult findPath(LinkBookings bookings, PathRequirement path);
+
+  /**
+   * Returns the best path across links that {@code hasCapacity} accepts, or null. Only a
+   * restoration may cross a drain.
+   */
+  int @Nullable [] findLinks(
+      LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration);
 
   /** Returns an empty list if there is no path. */
   List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record);

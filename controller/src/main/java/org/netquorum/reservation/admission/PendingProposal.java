@@ -27,6 +27,9 @@ final class PendingProposal {
   /** Null until a refusal of this request is deferred. */
   RefusalDeferrals.@Nullable Deferral deferral;
 
+  /** Null until this proposal may need a preemption. */
+  Preemptor.@Nullable Progress preemption;
+
   private final Predicate<PendingProposal> authorizer;
 
   PendingProposal(

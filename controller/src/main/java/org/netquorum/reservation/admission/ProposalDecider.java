@@ -35,10 +35,12 @@ final class ProposalDecider {
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
     var removalHolds = new RemovalHolds(scheduler);
     var idFences = new ConnectionFences<Long>();
+    var preemptor = new Preemptor(log, scheduler, searches, routing.switchStates());
     requestRules =
         new RequestRules(
             log,
             searches,
+            preemptor,
             new SupersededRetries(scheduler),
             idFences,
             removalHolds,
@@ -46,7 +48,7 @@ final class ProposalDecider {
             unconfirmedResizes,
             new RequestMemoryRules(log, scheduler, tokenCount),
             routing.switchStates());
-    restorationRules = new RestorationRules(log, searches, routing.pathSearch());
+    restorationRules = new RestorationRules(log, searches, preemptor, routing.pathSearch());
     gateDecider = new GateDecider(log, routing.pathSearch());
     chunkRules =
         new InventoryChunkRules(

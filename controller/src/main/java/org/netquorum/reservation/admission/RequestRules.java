@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
@@ -39,6 +40,7 @@ final class RequestRules {
   private final ReplicaState state;
   private final PathRules pathRules;
   private final PathSearchQueue searches;
+  private final Preemptor preemptor;
   private final SupersededRetries supersededRetries;
   private final ConnectionFences<Long> idFences;
   private final RemovalHolds removalHolds;
@@ -50,6 +52,7 @@ final class RequestRules {
   RequestRules(
       DecisionLog log,
       PathSearchQueue searches,
+      Preemptor preemptor,
       SupersededRetries supersededRetries,
       ConnectionFences<Long> idFences,
       RemovalHolds removalHolds,
@@ -61,6 +64,7 @@ final class RequestRules {
     this.unconfirmedResizes = unconfirmedResizes;
     this.log = log;
     this.searches = searches;
+    this.preemptor = preemptor;
     this.idFences = idFences;
     this.removalHolds = removalHolds;
     this.supersededRetries = supersededRetries;
@@ -86,6 +90,10 @@ final class RequestRules {
       return;
     }
     if (outcome == null) {
+      if (request.getKind() != Request.Kind.RELEASE && preemptor.isInvolved(request.getId())) {
+        preemptor.deferTask(request.getId(), () -> restartRequest(pending, request));
+        return;
+      }
       boolean isBehindOthers = supersededRetries.isBehindOthers(request);
       if (isBehindOthers
           && supersededRetries.tryDefer(
@@ -117,6 +125,12 @@ final class RequestRules {
           && trySearch(pending, request, resolved.getBandwidthMbps(), record)) {
         return;
       }
+      if (outcome == Outcome.NO_CAPACITY && request.hasRefusal() && !isSuperseded) {
+        outcome = preemptVictims(pending, request, resolved.getBandwidthMbps(), record);
+        if (outcome == null) {
+          return;
+        }
+      }
       outcome =
           refusalDeferrals.checkOutcome(
               pending, resolved, record, outcome, () -> restartRequest(pending, request));
@@ -146,6 +160,46 @@ final class RequestRules {
         writeChange(pending, request, state.findRecord(request.getId()), /* isSuperseded= */ false);
     return refusalDeferrals.checkOutcome(
         pending, request, /* record= */ null, outcome, () -> restartRequest(pending, request));
+  }
+
+  /** Returns the outcome of a request that lacks bandwidth, or null if it is deferred. */
+  private @Nullable Outcome preemptVictims(
+      PendingProposal pending,
+      Request request,
+      long bandwidthMbps,
+      @Nullable ReservationRecord record) {
+    Demand demand = WireValues.decodeDemand(request.getDemand());
+    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, record);
+    List<Integer> fullLinks = request.getRefusal().getFullLinksList();
+    LinkBookings bookings = state.getBookings();
+    if (!PreemptiveSearch.mayHaveVictims(bookings, path)
+        || (request.hasEdit() && WireValues.decodeEdit(request.getEdit()).reroutes())
+        || (!fullLinks.isEmpty()
+            && fullLinks.stream()
+                .noneMatch(
+                    link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)))
+        || SwitchShortage.findForRequest(bookings, demand, bandwidthMbps, record) != null
+        || (record == null && pending.getMemoryBudget().computeFreeBytes(state) <= 0)) {
+      return Outcome.NO_CAPACITY;
+    }
+    Preemptor.Result result =
+        preemptor.preemptVictims(
+            pending,
+            request.getId(),
+            path,
+            route -> {
+              if (route == null) {
+                decideRequest(pending, request);
+              } else {
+                restartRequest(
+                    pending, request.toBuilder().clearRefusal().addCandidates(route).build());
+              }
+            });
+    return switch (result) {
+      case DEFERRED -> null;
+      case IMPOSSIBLE -> Outcome.NO_CAPACITY;
+      case INCONCLUSIVE -> Outcome.RELEASE_UNCONFIRMED;
+    };
   }
 
   /** Decides a request that was deferred. Its earlier searches no longer count. */

@@ -9,8 +9,10 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
 
@@ -20,11 +22,14 @@ final class RestorationRules {
   private final ReplicaState state;
   private final PathRules pathRules;
   private final PathSearchQueue searches;
+  private final Preemptor preemptor;
   private final PathSearch pathSearch;
 
-  RestorationRules(DecisionLog log, PathSearchQueue searches, PathSearch pathSearch) {
+  RestorationRules(
+      DecisionLog log, PathSearchQueue searches, Preemptor preemptor, PathSearch pathSearch) {
     this.log = log;
     this.searches = searches;
+    this.preemptor = preemptor;
     this.pathSearch = pathSearch;
     state = log.getState();
     pathRules = new PathRules(log, pathSearch::getVerifiedMtuBytes);
@@ -68,6 +73,9 @@ final class RestorationRules {
         || record.phase() == Phase.RELEASED
         || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
+    } else if (preemptor.isInvolved(record.id())) {
+      preemptor.deferTask(record.id(), () -> decideChange(pending, candidates));
+      return;
     } else if (isOptional(change)
         && PathRules.entersDrain(state.getInventory(), record, candidates)) {
       outcome = Outcome.CONFLICT;
@@ -79,6 +87,8 @@ final class RestorationRules {
     } else if (candidates.isEmpty() && !change.getIsEviction() && hasWorkingPath(record)) {
       // The failure has ended, or the leader has not learned of it yet. The origin checks again.
       outcome = Outcome.CONFLICT;
+    } else if (candidates.isEmpty() && change.getMayPreempt() && tryPreempt(pending, record)) {
+      return;
     } else if (candidates.isEmpty()) {
       outcome = Outcome.APPLIED;
       writeDownReason(record, DownReason.values()[change.getDownReason()]);
@@ -125,10 +135,22 @@ final class RestorationRules {
     return isImprovement(change) || change.getCause() == DecisionCause.LINK_SUSPECT.ordinal();
   }
 
+  /** Returns whether the change is deferred. Otherwise the origin's next retry repeats this. */
+  private boolean tryPreempt(PendingProposal pending, ReservationRecord record) {
+    return record.canAddPath()
+        && SwitchShortage.findForMove(state.getBookings(), record, record.bandwidthMbps()) == null
+        && preemptor.preemptVictims(
+                pending,
+                record.id(),
+                PathRequirement.ofMove(record, record.bandwidthMbps()),
+                route -> decideChange(pending, route == null ? List.of() : List.of(route)))
+            == Preemptor.Result.DEFERRED;
+  }
+
   private void writeDownReason(ReservationRecord record, DownReason reason) {
     if (record.phase() == Phase.ACTIVE) {
       log.getWriter().addMarkDown(record.slot(), reason);
-    } else if (record.downReason() != reason) {
+    } else if (!record.downReason().implies(reason)) {
       log.addKey(ReservationKeys.hashId(record.id()));
       log.getWriter().addSetDownReason(record.slot(), reason);
     }

@@ -78,7 +78,8 @@ final class WriteErrors {
                           ? "writes that have a request_id and no netquorum-fence"
                           : "releases with a cancel_request_id"));
       case RELEASE_UNCONFIRMED ->
-          createOverloadError(id + " may fit once a source switch has confirmed a release");
+          createOverloadError(
+              id + " may fit once a source switch has confirmed a release or preemption");
       case APPLIED, CONFLICT, SUPERSEDED ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };

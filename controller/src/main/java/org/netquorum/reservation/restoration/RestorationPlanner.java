@@ -9,7 +9,9 @@ import org.netquorum.model.DownReason;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.admission.PreemptiveSearch;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.Scheduler;
 
@@ -34,9 +36,16 @@ final class RestorationPlanner {
       List<Route> candidates,
       boolean mayHavePath,
       IntList blockingLinks,
-      DownReason downReason) {
+      DownReason downReason,
+      boolean mayPreempt) {
     Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
-      this(record, candidates, mayHavePath, IntList.of(), DownReason.NO_CAPACITY);
+      this(
+          record,
+          candidates,
+          mayHavePath,
+          IntList.of(),
+          DownReason.NO_CAPACITY,
+          /* mayPreempt= */ false);
     }
 
     Plan filterCandidates(Predicate<Route> isUsable) {
@@ -45,7 +54,8 @@ final class RestorationPlanner {
           candidates.stream().filter(isUsable).toList(),
           mayHavePath,
           blockingLinks,
-          downReason);
+          downReason,
+          mayPreempt);
     }
   }
 
@@ -84,6 +94,17 @@ final class RestorationPlanner {
     return plans;
   }
 
+  private boolean fitsAfterPreemption(LinkBookings bookings, ReservationRecord record) {
+    PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
+    return PreemptiveSearch.mayHaveVictims(bookings, path)
+        && planner.findFreshLinks(
+                bookings,
+                record.demand(),
+                link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1),
+                /* isRestoration= */ true)
+            != null;
+  }
+
   private Plan planRecord(
       LinkBookings bookings, ReservationRecord record, int controllerCount, boolean isRetry) {
     PathPlanner.RestorationSearch restoration =
@@ -103,7 +124,8 @@ final class RestorationPlanner {
           blockingLinks,
           blockingLinks.isEmpty()
               ? planner.findDownReason(bookings, record, restoration)
-              : DownReason.NO_CAPACITY);
+              : DownReason.NO_CAPACITY,
+          restoration.excludedFull() && fitsAfterPreemption(bookings, record));
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();

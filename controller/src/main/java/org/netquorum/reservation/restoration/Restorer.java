@@ -151,7 +151,7 @@ public final class Restorer
       reoptimizer.selectSlots(
           scheduler.getNanos(),
           scanner.getShare(),
-          slot -> reoptimizedRecords.slots.addSlot(/* group= */ 0, slot));
+          slot -> reoptimizedRecords.slots.addSlot(/* priority= */ 0, /* group= */ 0, slot));
     }
   }
 
@@ -163,7 +163,10 @@ public final class Restorer
       int group =
           action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
       (action.kind() == Kind.RESTORE ? brokenRecords : retriedRecords)
-          .slots.addSlot(group, record.slot());
+          .slots.addSlot(
+              action.kind() == Kind.RESTORE ? record.demand().options().priority() : 0,
+              group,
+              record.slot());
       requestBatches();
     }
   }
@@ -349,7 +352,12 @@ public final class Restorer
           waits.recordFailedSearch(record, nowNanos, getLagNanos(record.slot()))
               ? null
               : DownReason.NO_CAPACITY;
-      case RETRY -> reason == DownReason.NONE || reason == record.downReason() ? null : reason;
+      case RETRY -> {
+        if (plan.mayPreempt()) {
+          yield DownReason.NO_CAPACITY;
+        }
+        yield reason == DownReason.NONE || record.downReason().implies(reason) ? null : reason;
+      }
       case MOVE, NONE -> null;
     };
   }
@@ -414,7 +422,11 @@ public final class Restorer
     DownReason reason = selectDownReason(plan, action);
     return reason == null
         ? null
-        : change.setDownReason(reason.ordinal()).setIsEviction(isEviction).build();
+        : change
+            .setDownReason(reason.ordinal())
+            .setIsEviction(isEviction)
+            .setMayPreempt(plan.mayPreempt() && !isEviction)
+            .build();
   }
 
   private static Restore.Change.Builder startChange(ReservationRecord record, DecisionCause cause) {

@@ -21,7 +21,8 @@ public final class LinkBookings {
   private static final int FREE_MBPS = 0;
   private static final int LABELS_IN_USE = 1;
   private static final int RESERVED_MBPS = 2;
-  private static final int STRIDE = 3;
+  private static final int HELD_MBPS = 3;
+  private static final int STRIDE = 4;
 
   private final Inventory inventory;
   private final int[] values;
@@ -32,6 +33,9 @@ public final class LinkBookings {
 
   /** Shared with the bookings of the previous inventory version, since it names no link. */
   private final AccessPortBookings accessPorts;
+
+  /** Shared likewise, since links keep their indexes. */
+  private final PriorityBookings priorities;
 
   /**
    * Carries over the bookings of {@code previous}; a link that they overbook has negative free
@@ -45,6 +49,7 @@ public final class LinkBookings {
     this.linkLabelCount = linkLabelCount;
     this.inventory = inventory;
     accessPorts = previous == null ? new AccessPortBookings() : previous.accessPorts;
+    priorities = previous == null ? new PriorityBookings() : previous.priorities;
     tables = new TableBookings(inventory, previous == null ? null : previous.tables);
     if (previous != null && inventory.sharesGraph(previous.inventory)) {
       values = previous.values;
@@ -56,6 +61,7 @@ public final class LinkBookings {
       if (previous != null && link < previous.inventory.getDirectedLinkCount()) {
         values[STRIDE * link + FREE_MBPS] -= (int) previous.getBookedMbps(link);
         values[STRIDE * link + RESERVED_MBPS] = (int) previous.getReservedMbps(link);
+        values[STRIDE * link + HELD_MBPS] = (int) previous.getHeldMbps(link);
         values[STRIDE * link + LABELS_IN_USE] = previous.values[STRIDE * link + LABELS_IN_USE];
       }
     }
@@ -67,6 +73,7 @@ public final class LinkBookings {
     values = original.values.clone();
     accessPorts = original.accessPorts.copy();
     tables = original.tables.copy();
+    priorities = original.priorities.copy();
   }
 
   public LinkBookings copy() {
@@ -94,6 +101,55 @@ public final class LinkBookings {
     return values[STRIDE * link + FREE_MBPS];
   }
 
+  /**
+   * Returns the bandwidth that preemptions in progress keep from other paths. It may exceed the
+   * free bandwidth, and is 0 except in the state of the leader's admission.
+   */
+  public long getHeldMbps(int link) {
+    return values[STRIDE * link + HELD_MBPS];
+  }
+
+  /**
+   * Holds what {@code path} lacks on its forward {@code link}, or frees it if {@code sign} is -1.
+   */
+  public void changeHeldBandwidth(int link, PathRequirement path, int sign) {
+    changeHeldBandwidth(link, path.bandwidthMbps(), path.heldPaths(), sign);
+    if (path.isBidirectional()) {
+      changeHeldBandwidth(link ^ 1, path.bandwidthMbps(), path.heldReversePaths(), sign);
+    }
+  }
+
+  private void changeHeldBandwidth(
+      int link, long bandwidthMbps, List<PathVersion> heldPaths, int sign) {
+    long sharedMbps = getSharedBookingMbps(link, heldPaths, heldPaths.size());
+    values[STRIDE * link + HELD_MBPS] += sign * (int) Math.max(0, bandwidthMbps - sharedMbps);
+  }
+
+  /** Returns false if no record has {@code priority}. */
+  public boolean isPriorityInUse(int priority) {
+    return priorities.isInUse(priority);
+  }
+
+  /**
+   * Returns whether the link may take the path without its retiring bookings, and without the paths
+   * whose priority is {@code victimPriority} or lower. Labels and table entries are not preempted.
+   */
+  public boolean fitsAfterPreemption(int link, PathRequirement path, int victimPriority) {
+    return hasFreeLabel(link)
+        && (!path.isBidirectional() || hasFreeLabel(link ^ 1))
+        && hasFreeTransitRule(link, path)
+        && hasCapacity(
+            link,
+            path,
+            -getPreemptibleMbps(link, victimPriority),
+            -getPreemptibleMbps(link ^ 1, victimPriority));
+  }
+
+  private long getPreemptibleMbps(int link, int victimPriority) {
+    return getRetiringMbps(link)
+        + priorities.sumReservedMbps(link, victimPriority, getReservedMbps(link));
+  }
+
   /** Returns the bandwidth of the current paths on the link. */
   public long getReservedMbps(int link) {
     return values[STRIDE * link + RESERVED_MBPS];
@@ -110,6 +166,7 @@ public final class LinkBookings {
    */
   public boolean hasCapacity(int link, long bandwidthMbps, List<PathVersion> heldPaths) {
     long freeMbps = getFreeMbps(link);
+    freeMbps -= Math.clamp(freeMbps, 0, getHeldMbps(link));
     return freeMbps >= bandwidthMbps
         || freeMbps + getSharedBookingMbps(link, heldPaths, heldPaths.size()) >= bandwidthMbps;
   }
@@ -220,6 +277,8 @@ public final class LinkBookings {
 
   /** Replaces the bookings of {@code before} by those of {@code after}, and asserts P2. */
   void replaceRecord(@Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    priorities.addRecord(before, -1, inventory.getDirectedLinkCount());
+    priorities.addRecord(after, 1, inventory.getDirectedLinkCount());
     if (before != null && after != null && before.hasSameBookings(after)) {
       return;
     }

@@ -46,6 +46,10 @@ public record PathRequirement(
         demand, newBandwidthMbps, heldPaths, heldReversePaths, mayUseHeadroom);
   }
 
+  public int getPriority() {
+    return demand.options().priority();
+  }
+
   public boolean isBidirectional() {
     return demand.options().bidirectional();
   }

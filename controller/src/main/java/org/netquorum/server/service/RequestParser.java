@@ -33,7 +33,6 @@ final class RequestParser {
   private RequestParser() {}
 
   static WriteRequest parseReserve(ReserveRequest request) {
-    refuseUnsupported("priority", request.hasPriority());
     Arguments.checkName("source", request.getSource());
     Arguments.checkName("destination", request.getDestination());
     long maxDelayMicros = checkDelay(request.getMaxDelayUs());
@@ -47,6 +46,10 @@ final class RequestParser {
                 .withService(request.getBidirectional(), MatchParser.parsePayload(request))
                 .withExclusions(parseExclusions(request.getExclude()))
                 .withAllowOverlap(request.getAllowOverlap())
+                .withPriority(
+                    request.hasPriority()
+                        ? parsePriority(request.getPriority())
+                        : DemandOptions.DEFAULT_PRIORITY)
                 .withDescription(parseDescription(request.getDescriptionBytes())));
     return createWrite(
         Request.Kind.RESERVE,
@@ -129,6 +132,15 @@ final class RequestParser {
         state,
         request.getSwitch().isEmpty() ? "" : Arguments.checkName("switch", request.getSwitch()),
         request.getPort());
+  }
+
+  private static int parsePriority(int priority) {
+    return (int)
+        Arguments.checkRange(
+            "priority",
+            Integer.toUnsignedLong(priority),
+            DemandOptions.HIGHEST_PRIORITY,
+            DemandOptions.LOWEST_PRIORITY);
   }
 
   static int parsePageSize(int pageSize, int defaultSize, int maximum) {

@@ -62,6 +62,7 @@ public final class ReservationEncoder {
             .setDescription(demand.options().description())
             .setBidirectional(demand.options().bidirectional())
             .setPayload(demand.isEthernet() ? Payload.ETHERNET : Payload.IPV4)
+            .setPriority(demand.options().priority())
             .setDownReason(encodeDownReason(record.downReason()))
             .setChangedAt(
                 record.changedAtMillis() == 0
@@ -115,6 +116,7 @@ public final class ReservationEncoder {
     return switch (reason) {
       case NONE -> Reservation.DownReason.DOWN_REASON_UNSPECIFIED;
       case NO_PATH -> Reservation.DownReason.NO_PATH;
+      case PREEMPTED -> Reservation.DownReason.PREEMPTED;
       case NO_CAPACITY -> Reservation.DownReason.NO_CAPACITY;
     };
   }

@@ -6,9 +6,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongToIntFunction;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.RerouteRequest;
@@ -18,6 +21,7 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.WatchReservationsRequest;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationView;
@@ -43,6 +47,7 @@ public final class ReservationGrpcService
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
   private final Executor backgroundPool;
+  private final LongToIntFunction highestPriorityByToken;
   private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
   public ReservationGrpcService(
@@ -50,7 +55,9 @@ public final class ReservationGrpcService
       ReservationManager manager,
       ReservationFeed feed,
       ReservationEncoder encoder,
-      Executor backgroundPool) {
+      Executor backgroundPool,
+      LongToIntFunction highestPriorityByToken) {
+    this.highestPriorityByToken = highestPriorityByToken;
     this.stateThread = stateThread;
     this.manager = manager;
     this.feed = feed;
@@ -64,6 +71,7 @@ public final class ReservationGrpcService
         observer,
         () -> {
           WriteRequest write = RequestParser.parseReserve(request);
+          checkPriority(request.hasPriority(), request.getPriority());
           return submitWrite(request.getDryRun() ? write.toDryRun() : write)
               .thenApply(view -> encodeReserveResult(view.orElseThrow()));
         });
@@ -73,9 +81,12 @@ public final class ReservationGrpcService
   public void resize(ResizeRequest request, StreamObserver<Reservation> observer) {
     Replies.reply(
         observer,
-        () ->
-            submitWrite(RequestParser.parseResize(request))
-                .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
+        () -> {
+          WriteRequest write = RequestParser.parseResize(request);
+          checkPriority(request.hasPriority(), request.getPriority());
+          return submitWrite(write)
+              .thenApply(view -> encoder.encodeReservation(view.orElseThrow()));
+        });
   }
 
   @Override
@@ -139,6 +150,20 @@ public final class ReservationGrpcService
   public void watchReservations(
       WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
     feed.startWatch(request.getResumeIndex(), observer);
+  }
+
+  private void checkPriority(boolean hasPriority, int priority) {
+    if (!hasPriority || priority >= DemandOptions.DEFAULT_PRIORITY) {
+      return;
+    }
+    int highestPriority =
+        highestPriorityByToken.applyAsInt(CallFences.getAttempt().fence().tokenId());
+    if (priority < highestPriority) {
+      throw new ApiException(
+          Reason.PERMISSION_DENIED,
+          "priority is %d, but the highest_priority of this token is %d"
+              .formatted(priority, highestPriority));
+    }
   }
 
   private CompletableFuture<Optional<ReservationView>> submitWrite(WriteRequest write) {

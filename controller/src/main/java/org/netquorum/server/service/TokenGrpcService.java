@@ -16,6 +16,7 @@ import org.netquorum.api.RevokeTokenRequest;
 import org.netquorum.api.RevokeTokenResponse;
 import org.netquorum.api.Token;
 import org.netquorum.api.TokenServiceGrpc;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.WriteFence;
@@ -24,6 +25,7 @@ import org.netquorum.security.TokenFile;
 import org.netquorum.server.api.CallFences;
 import org.netquorum.token.TokenManager;
 import org.netquorum.token.TokenTable;
+import org.netquorum.token.wire.TokenRecord;
 
 /** Creates, lists and revokes tokens. A secret exists only in the reply to its creation. */
 public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBase {
@@ -45,9 +47,13 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
           String name = Arguments.checkName("name", request.getName());
           Role role = parseRole(Arguments.checkName("role", request.getRole()));
           String secret = TokenFile.generateToken();
+          TokenRecord.Builder token =
+              TokenTable.createRecord(name, role, TokenFile.computeHash(secret)).toBuilder();
+          if (request.hasHighestPriority()) {
+            token.setHighestPriority(parseHighestPriority(request.getHighestPriority(), role));
+          }
           return tokens
-              .createToken(
-                  TokenTable.createRecord(name, role, TokenFile.computeHash(secret)), fence)
+              .createToken(token.build(), fence)
               .thenApply(unconfirmedIds ->
                   CreateTokenResponse.newBuilder()
                       .setName(name)
@@ -110,15 +116,33 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
             Arguments.createError("role \"" + name + "\" must be reader, application or operator"));
   }
 
+  private static int parseHighestPriority(int priority, Role role) {
+    if (role != Role.APPLICATION) {
+      throw Arguments.createError(
+          "highest_priority requires the role application, not " + role.getName());
+    }
+    return (int)
+        Arguments.checkRange(
+            "highest_priority",
+            Integer.toUnsignedLong(priority),
+            DemandOptions.HIGHEST_PRIORITY,
+            DemandOptions.DEFAULT_PRIORITY);
+  }
+
+  private static Token encodeToken(TokenRecord token) {
+    Token.Builder encoded =
+        Token.newBuilder().setName(token.getName()).setRole(TokenTable.getRole(token).getName());
+    if (token.hasHighestPriority()) {
+      encoded.setHighestPriority(token.getHighestPriority());
+    }
+    return encoded.build();
+  }
+
   private static ListTokensResponse encodeTable(TokenTable table) {
     return ListTokensResponse.newBuilder()
         .addAllTokens(
             table.getState().getTokensList().stream()
-                .map(token ->
-                    Token.newBuilder()
-                        .setName(token.getName())
-                        .setRole(TokenTable.getRole(token).getName())
-                        .build())
+                .map(TokenGrpcService::encodeToken)
                 .sorted(Comparator.comparing(Token::getName))
                 .toList())
         .build();

@@ -1,0 +1,297 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.SearchBudget;
+import org.netquorum.runtime.Scheduler;
+
+/**
+ * Makes room for a request or restoration that lacks bandwidth (journal/preemption.md). It moves
+ * the victims or marks them down, and <em>holds</em> the winner's bandwidth until their ingresses
+ * have confirmed. The winner is then admitted like any other path, so no link is ever overbooked.
+ *
+ * <p>Holds are not logged. A new leader has none, and the winner's origin proposes again.
+ */
+final class Preemptor {
+  /** Leaves a request the time for its commit. */
+  private static final long VICTIM_TIMEOUT_NANOS = 3_000_000_000L;
+
+  private static final long POLL_PERIOD_NANOS = 5_000_000L;
+  private static final int MAX_HOLD_COUNT = 4096;
+  private static final int MAX_DEFERRED_COUNT = 1 << 16;
+
+  /** For all detours of one preemption. Restoration finds those of the remaining victims. */
+  private static final int DETOUR_SEARCH_SWITCH_COUNT = 32_768;
+
+  enum Result {
+    /** The proposal's retry will be called. */
+    DEFERRED,
+    /** No victims would make the path fit. */
+    IMPOSSIBLE,
+    /** A search or the victims took too long, so a later attempt may succeed. */
+    INCONCLUSIVE
+  }
+
+  /** The preemption for one proposal. */
+  static final class Progress {
+    /** The result of the last search, until it is used. */
+    private int @Nullable [] links;
+
+    /** The links whose victims do not suffice. */
+    private final BitSet excludedLinks = new BitSet();
+
+    private @Nullable Result finalResult;
+  }
+
+  /** {@code ids} are those of the winner and the victims. */
+  private record Hold(
+      PathRequirement path,
+      int[] links,
+      long deadlineNanos,
+      Consumer<@Nullable Route> retry,
+      List<String> ids,
+      List<Runnable> deferredTasks) {}
+
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final Scheduler scheduler;
+  private final PathSearchQueue searches;
+  private final PathRules pathRules;
+  private final SwitchStateTable switchStates;
+  private final Map<String, Hold> holdsById = new HashMap<>();
+  private List<Hold> holds = new ArrayList<>();
+  private int deferredCount;
+  private boolean isPollScheduled;
+
+  Preemptor(
+      DecisionLog log,
+      Scheduler scheduler,
+      PathSearchQueue searches,
+      SwitchStateTable switchStates) {
+    this.log = log;
+    this.scheduler = scheduler;
+    this.searches = searches;
+    this.switchStates = switchStates;
+    state = log.getState();
+    pathRules = new PathRules(log, searches.getPathSearch()::getVerifiedMtuBytes);
+  }
+
+  /** Returns whether {@code id} is that of a winner or victim whose preemption is in progress. */
+  boolean isInvolved(String id) {
+    return !holdsById.isEmpty() && holdsById.containsKey(id);
+  }
+
+  /**
+   * Runs {@code task} after the preemption that {@code id} is involved in. A victim would otherwise
+   * return to the path that it still books, and a copy of the winner's proposal would preempt
+   * again. Beyond a limit the task is dropped, like a lost proposal.
+   */
+  void deferTask(String id, Runnable task) {
+    if (deferredCount < MAX_DEFERRED_COUNT) {
+      deferredCount++;
+      Objects.requireNonNull(holdsById.get(id)).deferredTasks().add(task);
+    }
+  }
+
+  /**
+   * Takes the next step of the preemption for {@code path}. No decision may be open.
+   *
+   * @param retry decides the proposal again; with the route that now fits, or else as before
+   */
+  Result preemptVictims(
+      PendingProposal pending, String id, PathRequirement path, Consumer<@Nullable Route> retry) {
+    LinkBookings bookings = state.getBookings();
+    if (!PreemptiveSearch.mayHaveVictims(bookings, path)) {
+      return Result.IMPOSSIBLE;
+    }
+    if (pending.preemption == null) {
+      pending.preemption = new Progress();
+    }
+    Progress progress = pending.preemption;
+    if (progress.finalResult != null) {
+      return progress.finalResult;
+    }
+    if (holds.size() >= MAX_HOLD_COUNT) {
+      return Result.INCONCLUSIVE;
+    }
+    int[] links = progress.links;
+    progress.links = null;
+    if (links != null && pathRules.isValidPath(links, path.demand())) {
+      var selector = new VictimSelector(state, path, state.findSlot(id), this::isReachable);
+      int shortLink = selector.selectVictims(listDirectedLinks(path, links));
+      if (shortLink == VictimSelector.NO_LINK) {
+        progress.finalResult = Result.INCONCLUSIVE;
+        evictVictims(pending, selector, addHold(id, path, links, retry));
+        return Result.DEFERRED;
+      }
+      progress.excludedLinks.set(shortLink);
+      if (path.isBidirectional()) {
+        progress.excludedLinks.set(shortLink ^ 1);
+      }
+    }
+    boolean isSearching =
+        searches.<int[]>trySearch(
+            pending,
+            search ->
+                Objects.requireNonNullElse(
+                    PreemptiveSearch.findLinks(
+                        bookings,
+                        path,
+                        fits ->
+                            search.findLinks(
+                                bookings,
+                                path.demand(),
+                                link -> !progress.excludedLinks.get(link) && fits.test(link),
+                                pending.proposal.hasRestore())),
+                    IntArrays.EMPTY_ARRAY),
+            found -> {
+              progress.links = found;
+              progress.finalResult = found.length == 0 ? Result.IMPOSSIBLE : null;
+              retry.accept(null);
+            },
+            () -> retry.accept(null));
+    return isSearching ? Result.DEFERRED : Result.INCONCLUSIVE;
+  }
+
+  private boolean isReachable(int switchIndex) {
+    return switchStates.getSwitchState(switchIndex) != SwitchState.UNREACHABLE;
+  }
+
+  private static int[] listDirectedLinks(PathRequirement path, int[] links) {
+    return path.isBidirectional()
+        ? Arrays.stream(links).flatMap(link -> IntStream.of(link, link ^ 1)).toArray()
+        : links;
+  }
+
+  private Hold addHold(
+      String id, PathRequirement path, int[] links, Consumer<@Nullable Route> retry) {
+    Hold hold =
+        new Hold(
+            path,
+            links,
+            scheduler.getNanos() + VICTIM_TIMEOUT_NANOS,
+            retry,
+            new ArrayList<>(),
+            new ArrayList<>());
+    holds.add(hold);
+    addId(hold, id);
+    changeHeldBandwidth(hold, 1);
+    schedulePoll();
+    return hold;
+  }
+
+  private void addId(Hold hold, String id) {
+    hold.ids().add(id);
+    holdsById.put(id, hold);
+  }
+
+  /** The winner shares what it already books on a link. */
+  private void changeHeldBandwidth(Hold hold, int sign) {
+    LinkBookings bookings = state.getBookings();
+    for (int link : hold.links()) {
+      bookings.changeHeldBandwidth(link, hold.path(), sign);
+    }
+  }
+
+  private void evictVictims(PendingProposal pending, VictimSelector selector, Hold hold) {
+    int[] switchCount = {0};
+    BooleanSupplier isExhausted =
+        () -> (switchCount[0] += SearchBudget.SWITCHES_PER_CHECK) > DETOUR_SEARCH_SWITCH_COUNT;
+    for (int slot : selector.listVictimSlots()) {
+      ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
+      int[] detour =
+          isExhausted.getAsBoolean()
+              ? null
+              : SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
+      if (detour == null
+          || pathRules.moveRecord(
+                  pending.getMemoryBudget(),
+                  victim,
+                  victim.bandwidthMbps(),
+                  List.of(createRoute(detour)),
+                  /* isAwaited= */ false)
+              != Outcome.APPLIED) {
+        log.getWriter().addMarkDown(slot, DownReason.PREEMPTED);
+      }
+      addId(hold, victim.id());
+      log.addKey(ReservationKeys.hashId(victim.id()));
+      log.endDecision(DecisionCause.PREEMPTION, pending);
+    }
+  }
+
+  private int @Nullable [] findDetour(ReservationRecord victim, VictimSelector selector) {
+    LinkBookings bookings = state.getBookings();
+    PathRequirement path = PathRequirement.ofMove(victim, victim.bandwidthMbps());
+    return searches
+        .getPathSearch()
+        .findLinks(
+            bookings,
+            victim.demand(),
+            link ->
+                !selector.isShortLink(link)
+                    && !(path.isBidirectional() && selector.isShortLink(link ^ 1))
+                    && bookings.canAddPath(link, path),
+            /* isRestoration= */ true);
+  }
+
+  private static Route createRoute(int[] links) {
+    return Route.newBuilder().addAllLinks(IntList.of(links)).build();
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      scheduler.schedule(POLL_PERIOD_NANOS, this::pollHolds);
+    }
+  }
+
+  /** A winner yields only to earlier holds, so that later ones cannot starve it. */
+  private void pollHolds() {
+    isPollScheduled = false;
+    if (log.isClosed()) {
+      return;
+    }
+    List<Hold> waiting = holds;
+    List<Runnable> deferredTasks = new ArrayList<>();
+    holds = new ArrayList<>();
+    waiting.forEach(hold -> changeHeldBandwidth(hold, -1));
+    for (Hold hold : waiting) {
+      LinkBookings bookings = state.getBookings();
+      boolean fits =
+          Arrays.stream(hold.links()).allMatch(link -> bookings.hasCapacity(link, hold.path()));
+      if (!fits && scheduler.getNanos() - hold.deadlineNanos() < 0) {
+        holds.add(hold);
+        changeHeldBandwidth(hold, 1);
+        schedulePoll();
+        continue;
+      }
+      hold.ids().stream().filter(id -> hold.equals(holdsById.get(id))).forEach(holdsById::remove);
+      deferredTasks.addAll(hold.deferredTasks());
+      hold.retry().accept(fits ? createRoute(hold.links()) : null);
+    }
+    deferredCount -= deferredTasks.size();
+    deferredTasks.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,157 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.ReplicaState;
+
+/**
+ * Selects the reservations that must leave the links of one path: the lowest priorities first, and
+ * within one priority few and small ones. The path would not fit if any one of them stayed.
+ */
+final class VictimSelector {
+  /** Bounds the decisions of one preemption. */
+  static final int MAX_VICTIM_COUNT = 1024;
+
+  /** The result of {@link #selectVictims} if the path fits without the victims. */
+  static final int NO_LINK = -1;
+
+  /** A reservation that may be preempted, with the short links of its current paths. */
+  private record Candidate(int slot, int priority, long bandwidthMbps, IntList links) {}
+
+  private static final Comparator<Candidate> BY_BANDWIDTH =
+      Comparator.comparingLong(Candidate::bandwidthMbps).thenComparingInt(Candidate::slot);
+
+  private final ReplicaState state;
+  private final PathRequirement path;
+  private final int winnerSlot;
+  private final IntPredicate isReachable;
+
+  /** By directed link: the bandwidth that it lacks, without that of {@link #victims}. */
+  private final Int2LongMap missingMbps = new Int2LongLinkedOpenHashMap();
+
+  private final Int2ObjectLinkedOpenHashMap<Candidate> candidatesBySlot =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final List<Candidate> victims = new ArrayList<>();
+
+  /** {@code winnerSlot} is -1 in a reserve. */
+  VictimSelector(
+      ReplicaState state, PathRequirement path, int winnerSlot, IntPredicate isReachable) {
+    this.state = state;
+    this.path = path;
+    this.winnerSlot = winnerSlot;
+    this.isReachable = isReachable;
+  }
+
+  /** Returns one of {@code directedLinks} that no selection makes fit, or {@link #NO_LINK}. */
+  int selectVictims(int[] directedLinks) {
+    LinkBookings bookings = state.getBookings();
+    for (int link : directedLinks) {
+      long mbps = path.bandwidthMbps() - bookings.getFreeMbps(link) + bookings.getHeldMbps(link);
+      if (mbps > 0) {
+        missingMbps.put(link, mbps);
+        state.getIndex().forEachOnLink(link, slot -> addRecord(link, slot));
+      }
+    }
+    for (int link : missingMbps.keySet().toIntArray()) {
+      if (!coverLink(link)) {
+        return link;
+      }
+    }
+    // A later victim may cover the link of an earlier one too.
+    victims.sort(Comparator.comparingInt(Candidate::priority).thenComparing(BY_BANDWIDTH));
+    victims.removeIf(this::trySpare);
+    return NO_LINK;
+  }
+
+  int[] listVictimSlots() {
+    return victims.stream().mapToInt(Candidate::slot).toArray();
+  }
+
+  /** Returns whether the winner needs the bandwidth that the victims have on {@code link}. */
+  boolean isShortLink(int link) {
+    return missingMbps.containsKey(link);
+  }
+
+  /** Only an ingress that answers frees bandwidth. */
+  private void addRecord(int link, int slot) {
+    EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
+    long bookedMbps = 0;
+    long reservedMbps = 0;
+    for (int other = record.getFirstPath();
+        other < record.getLength();
+        other = record.getNextPath(other)) {
+      if (record.crossesLink(other, link)) {
+        bookedMbps = Math.max(bookedMbps, record.getBookedMbps(other));
+        reservedMbps = record.isCurrentPath(other) ? record.getBandwidthMbps() : reservedMbps;
+      }
+    }
+    if (slot == winnerSlot) {
+      missingMbps.mergeLong(link, -bookedMbps, Long::sum);
+    } else if (isReachable.test(record.getSource())
+        && (!record.isBidirectional() || isReachable.test(record.getDestination()))) {
+      missingMbps.mergeLong(link, reservedMbps - bookedMbps, Long::sum);
+      if (reservedMbps > 0 && record.getPriority() > path.getPriority()) {
+        candidatesBySlot
+            .computeIfAbsent(
+                slot,
+                _ ->
+                    new Candidate(
+                        slot, record.getPriority(), record.getBandwidthMbps(), new IntArrayList()))
+            .links()
+            .add(link);
+      }
+    }
+  }
+
+  private boolean coverLink(int link) {
+    List<Candidate> onLink =
+        candidatesBySlot.values().stream()
+            .filter(candidate -> candidate.links().contains(link))
+            .toList();
+    for (int priority :
+        onLink.stream().map(Candidate::priority).distinct().sorted().toList().reversed()) {
+      TreeSet<Candidate> remaining = new TreeSet<>(BY_BANDWIDTH);
+      onLink.stream().filter(candidate -> candidate.priority() == priority).forEach(remaining::add);
+      while (missingMbps.get(link) > 0
+          && !remaining.isEmpty()
+          && victims.size() < MAX_VICTIM_COUNT) {
+        Candidate smallestSufficient =
+            remaining.ceiling(new Candidate(-1, priority, missingMbps.get(link), IntList.of()));
+        Candidate victim = smallestSufficient == null ? remaining.last() : smallestSufficient;
+        remaining.remove(victim);
+        candidatesBySlot.remove(victim.slot());
+        victims.add(victim);
+        addMissing(victim, -victim.bandwidthMbps());
+      }
+    }
+    return missingMbps.get(link) <= 0;
+  }
+
+  private boolean trySpare(Candidate victim) {
+    boolean isSpared =
+        victim
+            .links()
+            .intStream()
+            .allMatch(link -> missingMbps.get(link) + victim.bandwidthMbps() <= 0);
+    if (isSpared) {
+      addMissing(victim, victim.bandwidthMbps());
+    }
+    return isSpared;
+  }
+
+  private void addMissing(Candidate victim, long mbps) {
+    victim.links().forEach(link -> missingMbps.mergeLong(link, mbps, Long::sum));
+  }
+}
