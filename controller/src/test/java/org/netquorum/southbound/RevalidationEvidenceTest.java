@@ -172,6 +172,21 @@ class RevalidationEvidenceTest {
   }
 
   @Test
+  void quietSwitchGetsItsLastReplacementInPlaceOfAnEcho() {
+    fixture.reserve(null, 1, 0, 1);
+    fixture.events.runFor(3000);
+    var connection = source.findConnection(fixture.getController(1));
+    int sentinelCount = listSentinels(source).size();
+    installPath();
+    int echoCount = connection.echoCount;
+    fixture.events.runFor(20);
+    assertEquals(sentinelCount - 1, listSentinels(source).size());
+    fixture.events.runFor(150);
+    assertEquals(sentinelCount, listSentinels(source).size());
+    assertEquals(echoCount, connection.echoCount);
+  }
+
+  @Test
   void roundThatStartedBeforeTheChangeIsNoEvidence() {
     installPathDuringARound();
   }

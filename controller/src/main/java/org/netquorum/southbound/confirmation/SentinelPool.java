@@ -17,6 +17,7 @@ import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage.RuleRemoved;
+import org.netquorum.southbound.session.SwitchMonitor;
 import org.netquorum.southbound.session.SwitchSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,10 +79,11 @@ public final class SentinelPool implements RevalidationSignals {
 
   private record Addition(int xid, Sentinel sentinel, long revision) {}
 
-  private record Batch(int barrierXid, List<Addition> additions) {}
+  private record Batch(int barrierXid, long sentNanos, List<Addition> additions) {}
 
   private final Scheduler scheduler;
   private final SwitchSession session;
+  private final SwitchMonitor monitor;
   private final Pipeline pipeline;
   private final Entries entries;
   private final SentinelPacer pacer = new SentinelPacer();
@@ -104,7 +106,8 @@ public final class SentinelPool implements RevalidationSignals {
   private int settledBudget = -1;
 
   /** {@code epoch} separates the cookies of this pool from those of other owners. */
-  public SentinelPool(Scheduler scheduler, SwitchSession session, long epoch, Entries entries) {
+  public SentinelPool(Scheduler scheduler, SwitchSession session, SwitchMonitor monitor, long epoch, Entries entries) {
+    this.monitor = monitor;
     this.scheduler = scheduler;
     this.session = session;
     this.entries = entries;
@@ -204,7 +207,9 @@ public final class SentinelPool implements RevalidationSignals {
   }
 
   private void endBatch() {
-    batches.add(new Batch(session.sendNow(Request.BARRIER), openBatch));
+    long nowNanos = scheduler.getNanos();
+    batches.add(new Batch(session.sendNow(Request.BARRIER), nowNanos, openBatch));
+    monitor.onBarrierSent(nowNanos);
     openBatch = new ArrayList<>(0);
   }
 
@@ -290,6 +295,7 @@ public final class SentinelPool implements RevalidationSignals {
       batch = batches.remove();
       batch.additions().forEach(this::confirmAddition);
     } while (batch.barrierXid() != xid);
+    monitor.onBarrierAnswered(batch.sentNanos());
     publishCounts();
   }
 
@@ -360,7 +366,20 @@ public final class SentinelPool implements RevalidationSignals {
     if (listener != null) {
       listener.onCompleted(isObserved);
     }
-    updateSentinels();
+    if (isObserved && hasReadyMajority()) {
+      // The replacement goes with the next request or probe, which saves a round trip.
+      publishCounts();
+    } else {
+      updateSentinels();
+    }
+  }
+
+  private boolean hasReadyMajority() {
+    int readyCount = 0;
+    for (Sentinel sentinel : sentinels) {
+      readyCount += sentinel.isReady() ? 1 : 0;
+    }
+    return 2 * readyCount > sentinels.size();
   }
 
   private @Nullable Sentinel findSentinel(FlowKey key) {

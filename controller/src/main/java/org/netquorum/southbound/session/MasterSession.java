@@ -375,6 +375,7 @@ final class MasterSession {
           new SentinelPool(
               context.scheduler(),
               session,
+              monitor,
               owned.getEpoch(),
               new SentinelEntries(owned, session.getDialect(), reconciler));
       FlowCache flowCache =
