@@ -108,8 +108,13 @@ final class StatusMetrics {
     AtomicReference<ClusterStatus> latest =
         new AtomicReference<>(
             CompletableFuture.supplyAsync(reporter::getStatus, stateThread).join());
+    Runnable refreshStatus =
+        () -> {
+          StatusReporter.ViewSummary summary = reporter.summarizeView();
+          stateThread.execute(() -> latest.set(reporter.getStatus(summary)));
+        };
     stateThread.execute(
-        () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> latest.set(reporter.getStatus())));
+        () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refreshStatus)));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     GAUGES.forEach((name, getValue) ->
         Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))

@@ -23,6 +23,9 @@ import org.netquorum.view.NetworkView;
  * Describes the cluster as this controller sees it, with its problems in words. State thread only.
  */
 public final class StatusReporter {
+  /** The part of the status whose cost grows with the number of links. */
+  public record ViewSummary(NetworkMonitor.Scan scan, int freshLinkCount, int pendingLinkCount) {}
+
   private final ControllerConfig config;
   private final ConsensusModule log;
   private final PeerTransport peers;
@@ -75,9 +78,18 @@ public final class StatusReporter {
     view.setDetailListener(accessPorts::markSwitchChanged);
   }
 
+  /** Visits all links, on any thread. */
+  public ViewSummary summarizeView() {
+    return new ViewSummary(network.getScan(), view.getFreshLinkCount(), view.getPendingLinkCount());
+  }
+
   public ClusterStatus getStatus() {
+    return getStatus(summarizeView());
+  }
+
+  public ClusterStatus getStatus(ViewSummary summary) {
     LogAdministration.LogStatus logStatus = log.getAdministration().getStatus();
-    NetworkMonitor.Scan scan = network.getScan();
+    NetworkMonitor.Scan scan = summary.scan();
     Inventory inventory = scan.inventory();
     ReservationCounts counts = reservations.getCounts();
     int[] ownedCounts = new int[Member.MAX_ID + 1];
@@ -101,8 +113,8 @@ public final class StatusReporter {
             .setLinkCount(inventory.getPresentLinkCount())
             .setOwnedSwitchCount(inventory.getPresentSwitchCount() - ownedCounts[0])
             .setReconciledSwitchCount(southbound.getReconciledSwitchCount())
-            .setFreshLinkCount(view.getFreshLinkCount())
-            .setPendingLinkCount(view.getPendingLinkCount())
+            .setFreshLinkCount(summary.freshLinkCount())
+            .setPendingLinkCount(summary.pendingLinkCount())
             .setDownLinkCount(scan.getCount(NetworkFault.LINK_DOWN))
             .setUnreachableSwitchCount(scan.getCount(NetworkFault.SWITCH_UNREACHABLE))
             .setReservationCount(counts.total())
