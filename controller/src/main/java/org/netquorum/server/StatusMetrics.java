@@ -113,8 +113,8 @@ final class StatusMetrics {
           StatusReporter.ViewSummary summary = reporter.summarizeView();
           stateThread.execute(() -> latest.set(reporter.getStatus(summary)));
         };
-    stateThread.execute(
-        () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refreshStatus)));
+    stateThread.execute(() ->
+        stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refreshStatus)));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     GAUGES.forEach((name, getValue) ->
         Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))

@@ -24,7 +24,7 @@ final class TrafficExchange implements Runnable {
    */
   private static final int PAUSE_FACTOR = 19;
 
-  private static final long MAX_PAUSE_NANOS = 2_000_000_000;
+  private static final long MAX_PAUSE_NANOS = 5_000_000_000L;
 
   private final EmulatedNetwork network;
   private final NetworkLayout layout;

@@ -106,7 +106,12 @@ public final class SentinelPool implements RevalidationSignals {
   private int settledBudget = -1;
 
   /** {@code epoch} separates the cookies of this pool from those of other owners. */
-  public SentinelPool(Scheduler scheduler, SwitchSession session, SwitchMonitor monitor, long epoch, Entries entries) {
+  public SentinelPool(
+      Scheduler scheduler,
+      SwitchSession session,
+      SwitchMonitor monitor,
+      long epoch,
+      Entries entries) {
     this.monitor = monitor;
     this.scheduler = scheduler;
     this.session = session;

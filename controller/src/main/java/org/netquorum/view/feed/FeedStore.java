@@ -189,7 +189,10 @@ public final class FeedStore {
     reportCount++;
     feed.reports.add(report);
     if (report.details == null) {
-      claims.recordReport(feed, report);
+      // Nearly every report of a storm would only repeat the claim of the previous one.
+      if (report.excluded || !table.isIncluded(feed, report.switchIndex)) {
+        claims.recordReport(feed, report);
+      }
       table.applyReport(feed, report);
     } else {
       switchTable.applyDetails(report.switchIndex, report.epoch, report.details);

@@ -313,6 +313,12 @@ public final class TopologyTable implements LinkStateTable {
     return switchIndex < entries.length ? entries[switchIndex] : null;
   }
 
+  /** Returns whether the effective report of the switch is from {@code feed}, and not excluded. */
+  public boolean isIncluded(Feed feed, int switchIndex) {
+    Entry entry = findEntry(switchIndex);
+    return entry != null && entry.feed.equals(feed) && !entry.excluded;
+  }
+
   public @Nullable Entry findFreshEntry(int switchIndex) {
     Entry entry = findEntry(switchIndex);
     return entry != null && entry.isFresh() ? entry : null;
