@@ -10,7 +10,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     description =
-        "Reserve a path on a temporary cluster, fail a link and a controller, and show the recovery.")
+        "Order an Ethernet service on a temporary cluster, fail a link and a controller, and show the recovery.")
 @SuppressWarnings("NullAway.Init")
 final class DemoCommand implements Callable<Integer> {
   @Spec private CommandSpec command;

@@ -71,7 +71,7 @@ class EditTest extends ThreeRouteFixture {
 
     deployment.getHosts().forEach(ControllerHost::killProcess);
     deployment.getHosts().forEach(ControllerHost::startProcess);
-    deployment.getEvents().runFor(30_000);
+    deployment.getEvents().runFor(10_000);
     assertEquals(List.of(edited), listReservations());
   }
 

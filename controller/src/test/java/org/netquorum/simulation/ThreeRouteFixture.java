@@ -54,6 +54,7 @@ abstract class ThreeRouteFixture {
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
       simulatedSwitch.setControllers(MEMBER_IDS);
       simulatedSwitch.dialControllers();
+      simulatedSwitch.dialPeriodically();
     }
     deployment.getEvents().runFor(5_000);
     deployment.addObserver(

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
+import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
@@ -29,11 +30,12 @@ import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
 import org.netquorum.topologyfile.TopologyGenerator;
 
-/** Reserves a path on a temporary cluster, and checks that it survives two kinds of failure. */
+/** Orders an Ethernet service on a temporary cluster, and checks that it survives two failures. */
 public final class Demo {
   private static final int SWITCH_COUNT = 60;
   private static final int REGION_COUNT = 3;
   private static final int CONTROLLER_COUNT = 9;
+  private static final int ACCESS_PORT = 64;
   private static final long STEP_TIMEOUT_SECONDS = 60;
   private static final String RESERVATION_ID = "demo";
 
@@ -91,7 +93,7 @@ public final class Demo {
             .toList();
     String source = edgeSwitches.getFirst();
     output.printf(
-        "2. Reserve 500 Mbit/s from %s to %s within 50 ms%n", source, edgeSwitches.getLast());
+        "2. Order two-way Ethernet between port %d of %s and of %s: 500 Mbit/s within 50 ms%n", ACCESS_PORT, source, edgeSwitches.getLast());
     Reservation reservation =
         client.reserve(
             ReserveRequest.newBuilder()
@@ -100,10 +102,12 @@ public final class Demo {
                 .setDestination(edgeSwitches.getLast())
                 .setBandwidthMbps(500)
                 .setMaxDelayUs(50_000)
+                .setBidirectional(true)
+                .setMatch(Match.newBuilder().setInPort(ACCESS_PORT).setEgressPort(ACCESS_PORT))
                 .build());
     printPath(reservation);
 
-    output.println("3. Trace a packet through the flow tables");
+    output.println("3. Trace a frame in each direction through the flow tables");
     printTrace(reservation);
 
     Hop failedHop = reservation.getPath((reservation.getPathCount() - 1) / 2);
@@ -111,9 +115,9 @@ public final class Demo {
         "4. Fail the link on port %d of %s%n", failedHop.getOutPort(), failedHop.getSwitch());
     emulators.setLinkUp(failedHop.getSwitch(), failedHop.getOutPort(), false).join();
     awaitCondition(
-        "the packet is delivered again",
+        "the frames are delivered again",
         () ->
-            tracePacket(reservation).getOutcome() == Trace.Outcome.DELIVERED
+            traceFrames(reservation).stream().allMatch(trace -> trace.getOutcome() == Trace.Outcome.DELIVERED)
                 && getReservation().getState() == ReservationState.INSTALLED);
     printPath(getReservation());
     printTrace(reservation);
@@ -141,8 +145,8 @@ public final class Demo {
     return client.getReservation(GetReservationRequest.newBuilder().setId(RESERVATION_ID).build());
   }
 
-  private Trace tracePacket(Reservation reservation) {
-    return emulators.tracePackets(List.of(EmulatorClient.createPacket(reservation))).getFirst();
+  private List<Trace> traceFrames(Reservation reservation) {
+    return emulators.tracePackets(EmulatorClient.createPackets(reservation));
   }
 
   private void printPath(Reservation reservation) {
@@ -154,15 +158,20 @@ public final class Demo {
   }
 
   private void printTrace(Reservation reservation) throws IOException {
-    Trace trace = tracePacket(reservation);
-    String lastSwitch = trace.getHopsList().getLast().getSwitch();
-    if (trace.getOutcome() != Trace.Outcome.DELIVERED
-        || !lastSwitch.equals(reservation.getDestination())) {
-      throw new IOException("the packet ended with " + trace.getOutcome() + " at " + lastSwitch);
+    List<Trace> traces = traceFrames(reservation);
+    List<String> ends = List.of(reservation.getDestination(), reservation.getSource());
+    for (int direction = 0; direction < ends.size(); direction++) {
+      Trace trace = traces.get(direction);
+      String lastSwitch = trace.getHopsList().getLast().getSwitch();
+      if (trace.getOutcome() != Trace.Outcome.DELIVERED || !lastSwitch.equals(ends.get(direction))) {
+        throw new IOException("the frame ended with " + trace.getOutcome() + " at " + lastSwitch);
+      }
     }
     output.printf(
-        "   DELIVERED at %s, with the labels %s%n",
-        lastSwitch, trace.getHopsList().stream().map(TraceHop::getInLabel).toList());
+        "   DELIVERED at %s and at %s, with the labels %s on the first links%n",
+        ends.getFirst(),
+        ends.getLast(),
+        traces.stream().map(trace -> trace.getHops(0).getOutLabelsList()).toList());
   }
 
   private void awaitCondition(String description, BooleanSupplier condition) throws IOException {
