@@ -10,13 +10,11 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.api.Exclusions;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
-import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
@@ -78,7 +76,8 @@ class TwoWayTest extends ThreeRouteFixture {
   void pairsThatShareADetourWithRoomForOneKeepBothDirectionsOrNone(long seed) {
     startCluster(seed, /* delayOfYMicros= */ 2000);
     reserve(createTwoWay("first", 60, 4000));
-    reserve(createTwoWay("second", 60, 4000).toBuilder().setSource("b").setDestination("a").build());
+    reserve(
+        createTwoWay("second", 60, 4000).toBuilder().setSource("b").setDestination("a").build());
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
     deployment.getEvents().runFor(3000);
     assertEquals(
@@ -93,7 +92,8 @@ class TwoWayTest extends ThreeRouteFixture {
     Reservation created = reserve(createTwoWay("r", 10, 10_000));
     watched.addAll(listDirections(created));
     recordLosses();
-    reserve(createRequest("back", 900, 2000).toBuilder().setSource("b").setDestination("a").build());
+    reserve(
+        createRequest("back", 900, 2000).toBuilder().setSource("b").setDestination("a").build());
     call(
         ReservationServiceGrpc.getResizeMethod(),
         ResizeRequest.newBuilder().setId("r").setBandwidthMbps(200).build());
@@ -142,7 +142,10 @@ class TwoWayTest extends ThreeRouteFixture {
     commit(createEthernet("swapped", 8, 7));
     call(
         ReservationServiceGrpc.getReleaseMethod(),
-        ReleaseRequest.newBuilder().setId("service").setWaitFor(ReservationState.COMMITTED).build());
+        ReleaseRequest.newBuilder()
+            .setId("service")
+            .setWaitFor(ReservationState.COMMITTED)
+            .build());
     commit(fromB);
     assertRefused(Reason.MATCH_CONFLICT, "\"other\"", createEthernet("service", 7, 8));
   }

@@ -24,7 +24,6 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Trace;
-import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.topologyfile.Shape;
 import org.netquorum.topologyfile.TopologyFile;
 import org.netquorum.topologyfile.TopologyFiles;
@@ -93,7 +92,8 @@ public final class Demo {
             .toList();
     String source = edgeSwitches.getFirst();
     output.printf(
-        "2. Order two-way Ethernet between port %d of %s and of %s: 500 Mbit/s within 50 ms%n", ACCESS_PORT, source, edgeSwitches.getLast());
+        "2. Order two-way Ethernet between port %d of %s and of %s: 500 Mbit/s within 50 ms%n",
+        ACCESS_PORT, source, edgeSwitches.getLast());
     Reservation reservation =
         client.reserve(
             ReserveRequest.newBuilder()
@@ -117,7 +117,8 @@ public final class Demo {
     awaitCondition(
         "the frames are delivered again",
         () ->
-            traceFrames(reservation).stream().allMatch(trace -> trace.getOutcome() == Trace.Outcome.DELIVERED)
+            traceFrames(reservation).stream()
+                    .allMatch(trace -> trace.getOutcome() == Trace.Outcome.DELIVERED)
                 && getReservation().getState() == ReservationState.INSTALLED);
     printPath(getReservation());
     printTrace(reservation);
@@ -163,7 +164,8 @@ public final class Demo {
     for (int direction = 0; direction < ends.size(); direction++) {
       Trace trace = traces.get(direction);
       String lastSwitch = trace.getHopsList().getLast().getSwitch();
-      if (trace.getOutcome() != Trace.Outcome.DELIVERED || !lastSwitch.equals(ends.get(direction))) {
+      if (trace.getOutcome() != Trace.Outcome.DELIVERED
+          || !lastSwitch.equals(ends.get(direction))) {
         throw new IOException("the frame ended with " + trace.getOutcome() + " at " + lastSwitch);
       }
     }

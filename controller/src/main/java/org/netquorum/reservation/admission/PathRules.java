@@ -63,7 +63,10 @@ final class PathRules {
     }
     int bindingLabel = state.findFreeBindingLabel(demand.source());
     int reverseBindingLabel =
-        path.isBidirectional() ? state.findFreeBindingLabel(demand.destination()) : 0;
+        path.isBidirectional()
+            ? state.findFreeBindingLabel(
+                demand.destination(), links.length == 0 ? bindingLabel : -1)
+            : 0;
     List<NewPath> paths = labeler.labelPaths(budget, demand, links, /* isMove= */ false);
     if (bindingLabel < 0 || reverseBindingLabel < 0 || paths == null) {
       return Outcome.LABELS_EXHAUSTED;

@@ -335,8 +335,13 @@ public final class ReplicaState {
 
   /** Returns the next binding label of the switch, or -1 if all are in use. */
   public int findFreeBindingLabel(int switchIndex) {
+    return findFreeBindingLabel(switchIndex, LabelAllocator.NO_LABEL);
+  }
+
+  /** Skips {@code takenLabel}, which the same decision takes at that switch. */
+  public int findFreeBindingLabel(int switchIndex, int takenLabel) {
     return store.bindingLabels.findFreeLabel(
-        switchIndex, label -> store.isLostLabel(switchIndex, label));
+        switchIndex, label -> label == takenLabel || store.isLostLabel(switchIndex, label));
   }
 
   /** Returns the binding label that release 0.1.0 issued, which ignored replaced switches. */
