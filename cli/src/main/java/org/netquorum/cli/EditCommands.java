@@ -53,6 +53,9 @@ final class EditCommands {
     @Option(names = "--description", paramLabel = "TEXT", description = "The new description.")
     private @Nullable String description;
 
+    @Option(names = "--priority", paramLabel = "N", description = "The new priority, from 0 to 7.")
+    private @Nullable Integer priority;
+
     @Mixin private ExclusionOptions exclusions;
 
     @Option(
@@ -67,6 +70,7 @@ final class EditCommands {
       ResizeRequest.Builder request = ResizeRequest.newBuilder().setBandwidthMbps(bandwidthMbps);
       Optional.ofNullable(maxDelayMicros).ifPresent(request::setMaxDelayUs);
       Optional.ofNullable(description).ifPresent(request::setDescription);
+      Optional.ofNullable(priority).ifPresent(request::setPriority);
       if (clearsExclusions) {
         request.setExclude(Exclusions.getDefaultInstance());
       }

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Token;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
@@ -105,6 +107,44 @@ class TokenTest {
     }
     createToken("café", "reader");
     assertEquals("UNAUTHENTICATED", getReason("c1", secret, "status"));
+  }
+
+  @Test
+  void priorityAboveTheDefaultNeedsAnOperatorOrAGrant() throws Exception {
+    runCommand("token", "create", "x", "--role=reader", "--highest-priority=1")
+        .assertFailure("requires the role application");
+    runCommand("token", "create", "x", "--role=application", "--highest-priority=5")
+        .assertFailure("highest_priority");
+    String goldSecret =
+        runCommand("token", "create", "gold", "--role=application", "--highest-priority=2")
+            .assertSuccess()
+            .strip();
+    SECRETS.add(goldSecret);
+    assertHighestPriority(4, createToken("plain", "application"));
+    assertHighestPriority(2, goldSecret);
+    assertHighestPriority(0, cluster.operatorToken);
+    runCommand("token", "revoke", "gold").assertSuccess();
+    runCommand("token", "revoke", "plain").assertSuccess();
+  }
+
+  private static void assertHighestPriority(int priority, String secret) throws Exception {
+    NetquorumClient client = cluster.connect("c2", secret);
+    var resize = ResizeRequest.newBuilder().setId("absent");
+    assertReason(Reason.NOT_FOUND, () -> client.resize(resize.setPriority(priority).build()));
+    if (priority > 0) {
+      var reserve =
+          ReserveRequest.newBuilder()
+              .setId("absent")
+              .setSource("a")
+              .setDestination("b")
+              .setBandwidthMbps(1)
+              .setMaxDelayUs(1);
+      assertReason(
+          Reason.PERMISSION_DENIED, () -> client.resize(resize.setPriority(priority - 1).build()));
+      assertReason(
+          Reason.PERMISSION_DENIED,
+          () -> client.reserve(reserve.setPriority(priority - 1).build()));
+    }
   }
 
   @Test

@@ -59,6 +59,9 @@ final class ClientWorkload {
   /** The share of write attempts that get a timeout of at most 2 s. */
   private final double shortTimeoutProbability;
 
+  /** Reserves take these in turn; without any, they name no priority. */
+  List<Integer> priorities = List.of();
+
   private int idCount;
   private int reserveCount;
   private int openWriteCount;
@@ -173,6 +176,9 @@ final class ClientWorkload {
                 Topologies.formatSwitchId((source + random.nextInt(1, switchCount)) % switchCount))
             .setBandwidthMbps(drawBandwidthMbps())
             .setMaxDelayUs(random.nextInt(2, 30) * Topologies.DELAY_UNIT_MICROS + tag);
+    if (!priorities.isEmpty()) {
+      request.setPriority(priorities.get(tag % priorities.size()));
+    }
     // Of four consecutive ids, one has a wide match, two have matches inside it, and one has none.
     int groupOffset = state.number % 4;
     if (groupOffset < 3) {
@@ -321,7 +327,8 @@ final class ClientWorkload {
   }
 
   private int drawBandwidthMbps() {
-    return random.nextInt(1, MAX_BANDWIDTH_MBPS + 1);
+    // Preemption needs full links.
+    return random.nextInt(1, MAX_BANDWIDTH_MBPS + 1) * (priorities.isEmpty() ? 1 : 3);
   }
 
   private int drawControllerId() {

@@ -6,8 +6,10 @@ import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,8 +18,12 @@ import java.util.stream.Stream;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.simulation.checker.BookedForwarding;
 import org.netquorum.simulation.checker.BoundedViews;
@@ -61,6 +67,7 @@ public final class ControllerSimulation {
   private final CallCounter callCounter = new CallCounter();
   private final BookedForwarding bookedForwarding;
   private final Consumer<String> trace;
+  private List<Integer> priorities = List.of();
   private boolean faultPhase = true;
 
   private ControllerSimulation(long seed, PrintStream traceOutput) {
@@ -156,6 +163,29 @@ public final class ControllerSimulation {
     return simulation.bookedForwarding.getClosedGateCount();
   }
 
+  /** Mixes four priorities, and returns how many reservations were marked as preempted. */
+  static int runSeedWithPriorities(long seed, PrintStream traceOutput) {
+    var simulation = new ControllerSimulation(seed, traceOutput);
+    simulation.priorities = List.of(1, 4, 6, 7);
+    Set<Long> victimRevisions = new HashSet<>();
+    var listener =
+        new ReservationTable.Listener() {
+          @Override
+          public void onRecordChanged(RecordChange change) {
+            if (change.getAfter() != null
+                && change.getAfter().getDownReason() == DownReason.PREEMPTED) {
+              victimRevisions.add(change.getAfter().getCreatedRevision());
+            }
+          }
+        };
+    simulation
+        .deployment
+        .getHosts()
+        .forEach(host -> host.getAssembly().getReservations().addListener(listener));
+    simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+    return victimRevisions.size();
+  }
+
   /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
   static Result runSeedWithChecker(long seed, String checkerName, FaultInjector.Fault fault) {
     return new ControllerSimulation(seed, null)
@@ -236,6 +266,7 @@ public final class ControllerSimulation {
 
     FaultInjector faults = new FaultInjector(deployment, operator, faultKinds, trace);
     ClientWorkload workload = new ClientWorkload(deployment);
+    workload.priorities = priorities;
     repeatDuringFaults(random.nextInt(8, 40), workload::startCalls);
     repeatDuringFaults(random.nextInt(150, 1200), faults::injectFault);
     deployment.getEvents().runFor(FAULT_PHASE_MILLIS);
@@ -247,7 +278,11 @@ public final class ControllerSimulation {
     new Linearizability().checkHistory(history);
     operator.finishChanges();
     convergence.awaitConvergence();
-    new ExactAdmission(deployment, operator).probeAdmission(convergence);
+    new ExactAdmission(
+            deployment,
+            operator,
+            priorities.isEmpty() ? DemandOptions.DEFAULT_PRIORITY : priorities.getLast())
+        .probeAdmission(convergence);
     new Durability(deployment, operator, convergence).checkPowerLoss();
     convergence.releaseReservations();
     new Linearizability().checkHistory(history);

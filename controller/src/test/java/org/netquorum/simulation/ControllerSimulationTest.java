@@ -61,6 +61,17 @@ class ControllerSimulationTest {
   }
 
   @Test
+  void preemptionsUnderFaultsBreakNoPromise() {
+    int victimCount = 0;
+    for (long seed : new long[] {1, 2, 3, 17, 18}) {
+      victimCount +=
+          assertDoesNotThrow(
+              () -> ControllerSimulation.runSeedWithPriorities(seed, null), "seed " + seed);
+    }
+    assertTrue(victimCount >= 4, "only " + victimCount + " reservations were preempted");
+  }
+
+  @Test
   void reusedLabelsBreakNoPromise() {
     long reuseCount = 0;
     long sharedReuseCount = 0;

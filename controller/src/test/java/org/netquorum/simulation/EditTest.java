@@ -53,6 +53,28 @@ class EditTest extends ThreeRouteFixture {
   }
 
   @Test
+  void loweredPriorityMakesAReservationAVictimWhichADryRunSpares() {
+    startCluster();
+    long capacityMbps = deployment.getSettings().topology().getLinks(0).getCapacityMbps();
+    var onlyViaX = excludeSwitches("y", "z");
+    reserve(createRequest("r", capacityMbps, 10_000).toBuilder().setExclude(onlyViaX).build());
+    var winner = createRequest("winner", 1, 10_000).toBuilder().setExclude(onlyViaX);
+    var reserveMethod = ReservationServiceGrpc.getReserveMethod();
+    assertEquals(
+        Reason.NO_CAPACITY,
+        deployment.startCall(2, reserveMethod, winner.build()).awaitCompletion().getReason());
+    assertRefused(Reason.INVALID_ARGUMENT, "priority", createEdit().setPriority(8));
+
+    Reservation lowered = edit(createEdit().setPriority(5));
+    assertEquals(5, lowered.getPriority());
+    assertEquals(3, call(reserveMethod, winner.clone().setDryRun(true).build()).getPathCount());
+    assertEquals(List.of(lowered), listReservations());
+
+    reserve(winner.build());
+    assertEquals(Reservation.DownReason.PREEMPTED, listReservations().getFirst().getDownReason());
+  }
+
+  @Test
   void editsMoveThePathOnlyIfItNoLongerFitsAndSurviveARestart() {
     startCluster();
     watched.add(reserve(createRequest("r", 10, 10_000)));

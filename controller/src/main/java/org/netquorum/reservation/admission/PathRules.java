@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Drains;
@@ -48,7 +49,14 @@ final class PathRules {
       return Outcome.NO_CAPACITY;
     }
     PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, null);
-    int[] links = selectCandidate(request.getCandidatesList(), demand, path);
+    LinkBookings bookings = state.getBookings();
+    int[] links =
+        request.getDryRun() && PreemptiveSearch.mayHaveVictims(bookings, path)
+            ? selectCandidate(
+                request.getCandidatesList(),
+                demand,
+                link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1))
+            : selectCandidate(request.getCandidatesList(), demand, path);
     if (links == null
         || state.awaitsLostLabels(demand.source())
         || (path.isBidirectional() && state.awaitsLostLabels(demand.destination()))) {
@@ -158,11 +166,15 @@ final class PathRules {
   private int @Nullable [] selectCandidate(
       List<Route> candidates, Demand demand, PathRequirement path) {
     LinkBookings bookings = state.getBookings();
+    return selectCandidate(candidates, demand, link -> bookings.canAddPath(link, path));
+  }
+
+  private int @Nullable [] selectCandidate(
+      List<Route> candidates, Demand demand, IntPredicate fits) {
     for (Route candidate : candidates) {
       int[] links = new int[candidate.getLinksCount()];
       Arrays.setAll(links, candidate::getLinks);
-      if (isValidPath(links, demand)
-          && Arrays.stream(links).allMatch(link -> bookings.canAddPath(link, path))) {
+      if (isValidPath(links, demand) && Arrays.stream(links).allMatch(fits)) {
         return links;
       }
     }

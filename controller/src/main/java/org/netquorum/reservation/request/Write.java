@@ -158,7 +158,10 @@ final class Write implements ProposalTracker.Proposer {
         }
       }
       if (search != null) {
-        plan = isLong ? search.runLongSearch(context) : search.runShortSearch(context);
+        plan =
+            isLong
+                ? search.runLongSearch(context, request.isDryRun())
+                : search.runShortSearch(context, request.isDryRun());
       }
     }
 

@@ -1,13 +1,18 @@
 package org.netquorum.reservation.request;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.admission.PreemptiveSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.PathResult;
 import org.netquorum.routing.SearchBudget;
 import org.netquorum.runtime.WorkScheduler;
 
@@ -32,10 +37,11 @@ record WriteSearch(
   }
 
   /** Returns null if the search visits too many switches. */
-  PathPlanner.@Nullable Plan runShortSearch(WriteContext context) {
+  PathPlanner.@Nullable Plan runShortSearch(WriteContext context, boolean isDryRun) {
     int[] switchCount = {0};
     return runSearch(
         context,
+        isDryRun,
         () -> {
           switchCount[0] += SearchBudget.SWITCHES_PER_CHECK;
           return switchCount[0] > SHORT_SEARCH_SWITCH_COUNT;
@@ -43,15 +49,41 @@ record WriteSearch(
   }
 
   /** Returns null if the search takes longer than {@link WorkScheduler#MAX_DELAY_NANOS}. */
-  PathPlanner.@Nullable Plan runLongSearch(WriteContext context) {
+  PathPlanner.@Nullable Plan runLongSearch(WriteContext context, boolean isDryRun) {
     long deadlineNanos = context.stateThread().getNanos() + WorkScheduler.MAX_DELAY_NANOS;
-    return runSearch(context, () -> context.stateThread().getNanos() > deadlineNanos);
+    return runSearch(context, isDryRun, () -> context.stateThread().getNanos() > deadlineNanos);
   }
 
-  private PathPlanner.@Nullable Plan runSearch(WriteContext context, BooleanSupplier isExhausted) {
+  private PathPlanner.@Nullable Plan runSearch(
+      WriteContext context, boolean isDryRun, BooleanSupplier isExhausted) {
     return SearchBudget.runWithinBudget(
         isExhausted,
-        () -> context.planner().planPath(bookings, getRequirement(), this::getContendedMbps));
+        () -> {
+          PathPlanner.Plan plan =
+              context.planner().planPath(bookings, getRequirement(), this::getContendedMbps);
+          return isDryRun && plan.result() instanceof PathResult.NoCapacity
+              ? previewPreemption(context.planner(), plan)
+              : plan;
+        });
+  }
+
+  /** The leader searches for a preemption itself, but the reply to a dry run shows this plan. */
+  private PathPlanner.Plan previewPreemption(PathPlanner planner, PathPlanner.Plan refusal) {
+    PathRequirement path = getRequirement();
+    int[] links =
+        PreemptiveSearch.mayHaveVictims(bookings, path)
+            ? PreemptiveSearch.findLinks(
+                bookings,
+                path,
+                fits -> planner.findFreshLinks(bookings, demand, fits, /* isRestoration= */ false))
+            : null;
+    return links == null
+        ? refusal
+        : new PathPlanner.Plan(
+            refusal.inventoryRevision(),
+            new PathResult.Found(links),
+            List.of(Route.newBuilder().addAllLinks(IntList.of(links)).build()),
+            /* blockingSwitchId= */ null);
   }
 
   private long getContendedMbps(int link) {

@@ -64,11 +64,10 @@ final class RequestParser {
   }
 
   static WriteRequest parseResize(ResizeRequest request) {
-    refuseUnsupported("priority", request.hasPriority());
     DemandEdit edit =
         new DemandEdit(
             request.hasMaxDelayUs() ? checkDelay(request.getMaxDelayUs()) : null,
-            /* priority= */ null,
+            request.hasPriority() ? parsePriority(request.getPriority()) : null,
             request.hasExclude() ? parseExclusions(request.getExclude()) : null,
             request.hasDescription() ? parseDescription(request.getDescriptionBytes()) : null,
             /* reroutes= */ false);
@@ -156,12 +155,6 @@ final class RequestParser {
           "page_token \"" + token + "\" is not the next_page_token of a reply");
     }
     return token.isEmpty() ? 0 : Integer.parseInt(token);
-  }
-
-  private static void refuseUnsupported(String field, boolean isSet) {
-    if (isSet) {
-      throw Arguments.createError(field + " is not supported in this request");
-    }
   }
 
   private static DemandOptions.Exclusions parseExclusions(Exclusions exclude) {

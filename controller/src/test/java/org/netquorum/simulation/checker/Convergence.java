@@ -196,6 +196,14 @@ public final class Convergence {
                 .formatted(ruleCount, meterCount, usedRules.size(), expectedMeterCount));
   }
 
+  private long sumPreemptibleMbps(Reservation winner, int direction) {
+    return checkedReservations.stream()
+        .filter(other -> other.getPriority() > winner.getPriority())
+        .filter(other -> dataPlane.getDirections(other).contains(direction))
+        .mapToLong(Reservation::getBandwidthMbps)
+        .sum();
+  }
+
   private boolean isSettled(
       Reservation reservation,
       PacketTrace trace,
@@ -208,6 +216,7 @@ public final class Convergence {
                   reservation.getDestination(),
                   direction ->
                       ExactAdmission.getFreeMbps(bookings.get(direction))
+                                  + sumPreemptibleMbps(reservation, direction)
                               >= reservation.getBandwidthMbps()
                           && entries.canEnter(
                               direction, reservation.getDestination(), /* isMove= */ true))

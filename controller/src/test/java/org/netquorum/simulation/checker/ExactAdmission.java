@@ -24,9 +24,12 @@ public final class ExactAdmission {
   private final SimulatedDeployment deployment;
   private final SimulatedOperator operator;
   private final RandomGenerator random;
+  private final int priority;
   private int requestCount;
 
-  public ExactAdmission(SimulatedDeployment deployment, SimulatedOperator operator) {
+  /** No reservation may have a lower priority than {@code priority}, which the probes get. */
+  public ExactAdmission(SimulatedDeployment deployment, SimulatedOperator operator, int priority) {
+    this.priority = priority;
     this.deployment = deployment;
     this.operator = operator;
     random = deployment.getRandom();
@@ -61,6 +64,7 @@ public final class ExactAdmission {
       String otherId = bookings.get(random.nextInt(bookings.size())).getSource();
       ReserveRequest.Builder request =
           ReserveRequest.newBuilder()
+              .setPriority(priority)
               .setSource(link.getSource())
               .setDestination(
                   otherId.equals(link.getSource()) || random.nextBoolean()

@@ -16,6 +16,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.consensus.simulation.InvariantViolation;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.EventQueue;
 import org.netquorum.simulation.ClientCall;
 import org.netquorum.simulation.DataPlane;
@@ -60,6 +61,9 @@ public final class InstalledDelivery implements DeploymentObserver {
   /** By {@code max_delay_us}: when delivery last resumed. An earlier refusal permits no drop. */
   private final Map<Long, Long> resumptionNanos = new HashMap<>();
 
+  /** Of all reserves so far. Only a reservation of a lower priority may be preempted. */
+  private int highestPriority = DemandOptions.LOWEST_PRIORITY;
+
   public InstalledDelivery(
       DataPlane dataPlane,
       ReservationHistory history,
@@ -75,6 +79,10 @@ public final class InstalledDelivery implements DeploymentObserver {
   public void onCallStarted(ClientCall<?, ?> call) {
     if (call.getRequest() instanceof ReserveRequest reserve) {
       stopped.remove(reserve.getMaxDelayUs());
+      highestPriority =
+          Math.min(
+              highestPriority,
+              reserve.hasPriority() ? reserve.getPriority() : DemandOptions.DEFAULT_PRIORITY);
     } else if (call.getRequest() instanceof ReleaseRequest release) {
       installed.values().removeIf(entry -> entry.reservation().getId().equals(release.getId()));
     }
@@ -181,6 +189,8 @@ public final class InstalledDelivery implements DeploymentObserver {
     }
     InvariantViolation.check(
         isDelivered
+            || (trace.result() == PacketTrace.Result.DROP_RULE
+                && reservation.getPriority() > highestPriority)
             || hasLostTables(
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
