@@ -10,3 +10,11 @@
 A read would have to wait only for removals within its scope. The fix of WRONG-49 stays, since a wrong answer is worse.
 
 **Test.** `InventoryAgeTest.overlappingRemovalsDelayAReadUntilTheLastOne` asserts the symptom.
+
+## Narrowed
+
+A read remembers the inventory for whose removals it has waited. It waits again only if a switch in or next to its scope has been removed since; otherwise the newest inventory shows nothing that is pending.
+The test is now `overlappingRemovalsDelayOnlyTheReadsThatWouldShowThem`.
+
+**What stays.** For an affected scope, such as the whole network, each wait of 0.7 s under an unmet pin leaves two inventories: one above the age bound, and one that shows a pending removal. Neither may be returned.
+Only pacing the removals themselves would end it.
