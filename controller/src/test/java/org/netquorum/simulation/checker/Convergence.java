@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListReservationsRequest;
@@ -19,6 +20,8 @@ import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.PacketTrace;
 import org.netquorum.simulation.SimulatedDeployment;
 import org.netquorum.simulation.SimulatedOperator;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Instruction;
 
 /**
  * Without faults and without an operator, all members become ready and own all switches. Every
@@ -172,6 +175,7 @@ public final class Convergence {
           .directions()
           .forEach(direction -> reservedMbps[direction] += reservation.getBandwidthMbps());
       usedRules.addAll(trace.pathRules());
+      findKeptEgressRules(reservation).forEach(usedRules::add);
       expectedMeterCount += trace.directions().isEmpty() ? 0 : 1;
     }
     for (int direction = 0; direction < reservedMbps.length; direction++) {
@@ -194,6 +198,33 @@ public final class Convergence {
         : Optional.of(
             "the switches hold %d rules and %d meters instead of %d and %d"
                 .formatted(ruleCount, meterCount, usedRules.size(), expectedMeterCount));
+  }
+
+  /**
+   * A {@code DOWN} reservation whose last path had segments keeps the pop rule of its destination,
+   * and the service rule of its port.
+   */
+  private Stream<PacketTrace.RuleLocation> findKeptEgressRules(Reservation reservation) {
+    if (reservation.getState() != ReservationState.DOWN
+        || deployment
+            .getHost(operator.getMemberIds().getFirst())
+            .getAssembly()
+            .getReservations()
+            .copyRecords()
+            .noneMatch(record ->
+                record.id().equals(reservation.getId())
+                    && record.legs().getFirst().sharesEgress())) {
+      return Stream.empty();
+    }
+    int destination = dataPlane.getSwitchIndex(reservation.getDestination());
+    return dataPlane.getSwitch(destination).getTables().listRules().stream()
+        .filter(rule -> rule.table() != 0)
+        .filter(rule -> isPopRule(rule) || rule.outPort() == DataPlane.getEgressPort(reservation))
+        .map(rule -> new PacketTrace.RuleLocation(destination, rule.getKey()));
+  }
+
+  private static boolean isPopRule(FlowRule rule) {
+    return rule.instructions().stream().anyMatch(Instruction.GotoTable.class::isInstance);
   }
 
   private long sumPreemptibleMbps(Reservation winner, int direction) {
