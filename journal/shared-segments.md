@@ -31,3 +31,23 @@ the shared form does not: it needs two entries where a segment ends. So no refus
 egress rules. They are found by their actions, so the record stores only one bit.
 
 The memory estimate keeps room for a rule on every hop, and adds what the shared rules need beyond that. It adds nothing once a rule serves two hops on average; the reference load has 5.5.
+
+## The cost of applying
+
+Every controller applies every write. `benchmarks/StateScaling.java` on the Clos with 200,000 reservations and huge pages; thread CPU time on a host with a load average above 100. The builds of the first three rows ran side by side, three times.
+
+| Build | Apply, us per write | Heap, MiB |
+|---|---|---|
+| 0.3.0 | 2.31, 2.20, 2.36 | 71 |
+| Segments; prefetch the rule of every hop, and the index for every change | 7.26, 7.31, 6.95 | 112 |
+| Segments; prefetch the three rules that a path refers to, and the index only where it changes (chosen) | 6.55, 6.44, 6.57 | 112 |
+| The same, with per-hop paths | 5.72 | 93 |
+| The same, with segments and 1,000,000 reservations | 6.47 | 352 |
+
+The aim was the 0.3.0 row, and it is missed. Segments add 0.8 us and 19 MiB, and the tighter prefetch gives back 0.7 us; its two parts were not measured apart.
+
+Without any prefetch of rules, their lookups had 27% of the samples. Prefetching every hop cut that to 5%, and took 15% itself, since most of those rules are never touched: the total stayed at 8.5 us without huge pages.
+The rest of that profile is flat and consists of cache misses: the index by link 20%, the request history 9%, bandwidth 8%, parsing each block twice 6%. At 20,000 writes/s, applying is 13% of one thread.
+
+Not built: indexing a path only under its two first rules, and answering a query by link with a walk up the trees. That would replace 6.5 index entries by 2, for an estimated 1 us and 35 bytes per path,
+but makes a query cost the degree of each switch that it passes.

@@ -28,7 +28,8 @@ public final class BlockPrefetcher {
   private final IntArrayList confirmedSlots = new IntArrayList();
   private final IntArrayList links = new IntArrayList();
 
-  /** The slot of each of {@link #links}, or 0 if it is not known yet. */
+  // The entries that the index by link gains or loses, as parallel lists.
+  private final IntArrayList indexedLinks = new IntArrayList();
   private final IntArrayList linkSlots = new IntArrayList();
 
   // The records that are created or removed, as parallel lists.
@@ -36,7 +37,8 @@ public final class BlockPrefetcher {
   private final IntArrayList destinations = new IntArrayList();
   private final IntArrayList endpointSlots = new IntArrayList();
 
-  // The shared rules, each by its label and a link into its switch, as parallel lists.
+  // The shared rules to which paths refer directly, each by its label and a link into its switch,
+  // as parallel lists.
   private final IntArrayList ruleLinks = new IntArrayList();
   private final IntArrayList ruleLabels = new IntArrayList();
 
@@ -73,6 +75,8 @@ public final class BlockPrefetcher {
 
   public void addLink(int link) {
     links.add(link);
+    labeledLinks.add(link);
+    indexedLinks.add(link);
     linkSlots.add(0);
   }
 
@@ -102,7 +106,7 @@ public final class BlockPrefetcher {
       EncodedRecord record = store.viewRecord(revisedSlots.getInt(index), view);
       if (record != null) {
         idHashes.add(record.hashId());
-        collectLinks(record);
+        collectLinks(record, /* changesIndex= */ false);
       }
     }
     for (int index = 0; index < confirmedSlots.size(); index++) {
@@ -110,7 +114,7 @@ public final class BlockPrefetcher {
       // The first confirmation of an active record usually frees nothing.
       if (record != null
           && (record.getPhase() != Phase.ACTIVE || record.getConfirmedRevision() != 0)) {
-        collectLinks(record);
+        collectLinks(record, record.getPhase() != Phase.ACTIVE || record.getPathCount() > 1);
       }
       if (record != null && record.getPhase() == Phase.RELEASED) {
         collectEndpoints(record);
@@ -118,13 +122,14 @@ public final class BlockPrefetcher {
     }
     sum += store.prefetchIds(idHashes) + store.getBookings().prefetchLinks(links);
     sum +=
-        store.index.prefetchLinks(links, linkSlots)
+        store.index.prefetchLinks(indexedLinks, linkSlots)
             + store.index.prefetchEndpoints(sources, destinations, endpointSlots);
     sum += store.sharedRules.prefetchRules(store.getBookings(), ruleLinks, ruleLabels);
     sum += store.size.prefetchSources(sources);
     ruleLinks.clear();
     ruleLabels.clear();
     labeledLinks.clear();
+    indexedLinks.clear();
     linkSlots.clear();
     sources.clear();
     destinations.clear();
@@ -180,6 +185,7 @@ public final class BlockPrefetcher {
   private void collectNewLinks() {
     for (int hop = 0; hop < reader.getHopCount(); hop++) {
       links.add(reader.getLink(hop));
+      indexedLinks.add(reader.getLink(hop));
       linkSlots.add(reader.getSlot());
     }
     for (int index = 0; index < reader.getPathCount(); index++) {
@@ -191,9 +197,7 @@ public final class BlockPrefetcher {
         }
         continue;
       }
-      for (int hop = firstHop; hop < endHop; hop++) {
-        collectRule(reader.getLink(hop), reader.getLabel(hop));
-      }
+      collectRule(reader.getLink(firstHop), reader.getLabel(firstHop));
       if (reader.getSplitHop(index) != 0) {
         collectRule(
             reader.getLink(firstHop + reader.getSplitHop(index) - 1), reader.getSecondLabel(index));
@@ -207,18 +211,19 @@ public final class BlockPrefetcher {
     ruleLabels.add(label);
   }
 
-  private void collectLinks(EncodedRecord record) {
+  private void collectLinks(EncodedRecord record, boolean changesIndex) {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
       for (int hop = 0; hop < record.getHopCount(path); hop++) {
         links.add(record.getLink(path, hop));
-        linkSlots.add(record.getSlot());
+        if (changesIndex) {
+          indexedLinks.add(record.getLink(path, hop));
+          linkSlots.add(record.getSlot());
+        }
       }
       if (record.hasSegments(path)) {
-        for (int hop = 0; hop < record.getHopCount(path); hop++) {
-          collectRule(record.getLink(path, hop), record.getLabel(path, hop));
-        }
+        collectRule(record.getLink(path, 0), record.getLabel(path, 0));
         if (record.getSplitHop(path) != 0) {
           collectRule(
               record.getLink(path, record.getSplitHop(path) - 1), record.getSecondLabel(path));
