@@ -36,3 +36,28 @@ Admitting at the slowest follower's rate was rejected: the leader cannot tell a 
 A client that opens unlimited plain calls can still saturate the API thread, since a refusal costs it as much as a start.
 
 **Wrong guess and failed attempt.** The suspect had been catch-up traffic, but the first row has that fixed. Shrinking the base by the measured latency oscillated, since that signal is seconds old.
+
+## Catching up from the own region
+
+A follower that lagged got its own copy of the entries, through the connection that was already too slow. Now the leader sends the header of that append to a follower of the same region, which adds the entries and passes it on.
+
+| Option | Why not |
+|---|---|
+| The follower pulls from a peer | A second flow control, and a second path that must verify entries against the leader's log |
+| A relay for the leader's own region too | It delays every commit of a small cluster, and serves only followers that are current |
+| **The leader delegates its catch-up batches** | Chosen. Windows, rejections and acknowledgements stay as they are. The source sends only entries that it has verified in this term |
+
+The source is a follower to which the leader itself sends the shared batches, so it has every entry before the request for it. Heartbeats still come from the leader, and name the follower's last received entry, since they can overtake.
+
+| `BandwidthScenarioTest` | Before | After |
+|---|---|---|
+| Shares of 4 and 2 Mbit/s under overload for 20 s | The slower follower falls behind for good | It is ready throughout |
+| A restart 4 MB behind, with 1 Mbit/s from the leader | 32 s by the link's rate; not run | Under 3 s |
+
+**What failed.** The first version gave a source 0.5 s and the follower its usual window. The requests wait 0.55 s behind the source's own entries, so the source was dropped, and the window would have halved the rate. Both now allow for that queue.
+The second version awaited only the source's batches. If an earlier one from the leader was lost, the heartbeats no longer revealed it, and the follower waited for good; 1 of 300 seeds found that.
+
+**A replaced test.** The expected failure limited each follower's whole downlink, which no sender can work around. It now limits the two connections from the leader, as its comment always said, and checks readiness every 100 ms instead of once.
+A follower with a slow downlink keeps its own test.
+
+**What remains.** A region whose only connection from the leader gets too small a share still falls behind; no other region serves it.

@@ -93,3 +93,22 @@ From about five times the capacity, refusals take seconds and some calls time ou
 answer few that way. Reads are as slow then, so the queue is probably ahead of admission, at the starved API thread or in `bench`.
 In a profile, multiplexed calls were under a third of that thread's work; the rest was mostly the server's handling of unary and HTTP calls.
 Throttling first attempts in the client is untried. Nothing here was measured with 48 controllers or on separate machines.
+
+## Refusing early in the Java client
+
+At twice the capacity, a call's wait in the client's queue grows by half a second per second. The first refusal came when it reached half of the timeout, after 10 s, and then took the whole queue with it.
+A shorter wait would refuse a burst that ends. So the client now tells them apart by time: if its queue has moved for 2 s and still grows, it refuses new calls at once and keeps the queued ones.
+A stall does not count, since its queue does not move. In `CallQueueOverloadTest`, every refusal is immediate, at full throughput.
+
+3 controllers, 300 switches, 40,000 reservations and `bench` on 4 cores; 8,000 requests/s for 20 s, about three times the capacity. Other work disturbed all runs.
+
+| Client | Median time of a failure | Successful requests |
+|---|---|---|
+| New | 3.2 s; 4 to 52 ms in the last 4 s | 49,380; the cluster was cold |
+| Old | 12.3 s | 73,829, until 8 s after the end |
+| New | 3.3 s | 62,048 |
+
+The target of 500 ms is missed. The first 16,384 refusals are retried, the controllers' own queues hold calls for 2 s at first, and `bench` starts a write only after the previous one of its id.
+The client's thread was also saturated, and refused only 64 calls per turn; that is now 512.
+
+**Failed attempt.** Eight consecutive samples of a longer queue never occurred, because answers arrive in bursts. Decaying counts replaced them.

@@ -41,6 +41,19 @@ found it at once. Only a reachable switch now causes that refusal.
 
 **Cost.** A partition of 1.2 to 3.7 s now makes the minority's standbys reconnect. A switch that finds the majority later changes its owner twice.
 
+## What remains (OUTAGE-171)
+
+16 controllers with 8,000 switches and 4,000 requests/s ran on a machine with a load average of 60 on 32 cores, where the calm median was already 0.5 s. With three whole regions cut off, 8.6% of the requests failed,
+and with six random controllers 1.4%; the p99 was 8.5 s. Every switch had a connected owner within 7 s, but the takeovers took up to 13 s, and whole emulator processes were stale meanwhile.
+The run of the old build timed out, so there is no comparison, and the target of 0.5% is unconfirmed on real processes at that load.
+
+## Failover
+
+After a pause of two of twelve controllers, the leader among them, all switches are reconciled in 0.85 s of simulated time, before and after these changes; 0.7 s of that is the failure detector.
+With 16 processes and 6,000 switches on the busy machine it took 1.8 s, of which 0.75 s were the takeover itself. What exceeds 1.2 s is therefore CPU time, or a raised W, and not a timer. Nothing was changed for it.
+
+That scenario once had a `NO_PATH`. It fails 20 switches for 0.5 s each, and a reserve that begins or ends at one of them rightly gets that answer. The run was not kept, so this is the likely explanation and no more.
+
 ## Uneven ownership after faults
 
 Ownership was once still uneven 30 minutes after the last fault. That run is not available, but one mechanism does it: each time a switch lost all its connections, and another controller's returned first,

@@ -17,7 +17,7 @@ Probes between all pairs would be 38,000 messages a second with 48 controllers. 
 ## Who decides
 
 A verdict in the log, like a drain, needs a working leader, which may be the slow one. A verdict that every controller computes from gossip differs between them near the threshold.
-So the neighbors only accuse, and the slow controller announces the result and keeps the timer. It can still send, or the failure detector takes over.
+So the neighbors report to all, and the slow controller keeps the timer and announces the result until that ends.
 The limit of a third applies where announcements are read, so concurrent ones need no coordination.
 
 Every consumer is a filter in an existing choice: the drain's path in ownership and in the policy, the stalled leader's transfer, and the order of relays.
@@ -33,11 +33,23 @@ A degraded controller refuses nothing. A bit in its results makes the Java clien
 | Running for 10 of every 100 ms; first version | 230 and 290 ms |
 | The same; final version | 66 and 67 ms |
 
+`failure-scenario slow`, single runs on a busy machine; no request failed, and each history passed `check`. A calm p99 above the later one is that machine's noise.
+
+| Cluster | Fault | Calm p99 | From 3 s on |
+|---|---|---|---|
+| 16 controllers, 6,000 switches, 500 requests/s, before reports went to all | 150 ms at the leader | 250 ms | 272 ms |
+| 6 controllers on 4 cores, 300 switches, 100 requests/s | 150 ms at the leader | 655 ms | 523 ms |
+| The same | A tenth of a core | 559 ms | 366 ms |
+
+No build without the mechanism was run with these faults. Between the fault and the verdict, the p99 was 1.1 to 1.6 s.
+
 ## What failed
 
 - **Probes every 100 ms** were in step with the quota's period, so each neighbor saw one fixed phase of the stall, and too few saw over 40 ms. The echo also named the newest probe, which has waited least.
   Probes now go every 60 ms, and the echo names the oldest one. The two changes were not measured separately.
 - **The first test passed with that bug**, because a third of its switches waited 400 ms for their flow cache, which set the p99. Its switches now have none.
+- **Only the slow controller announced the verdict.** A real process with a tenth of a core had a backlog, and its consensus thread hardly ran, while its switch thread kept it alive. It was degraded only after about 7 s, and then intermittently;
+  the installed p99 was 4.5 s and 50 requests failed. The simulator's tasks take no time, so it could not show that. Reports now go to all, and an unanswered probe counts as a delay.
 - **Avoiding every controller that is not ready** also emptied one that only lacks descriptors for more switches (OUTAGE-47). An existing test caught it.
 
 ## Limits

@@ -39,9 +39,10 @@ final class CallQueue {
 
   private static final int MAX_UNCOUNTED_CALLS = 8 * BASE_WINDOW_SIZE;
 
-  private static final int SHED_BATCH_SIZE = 64;
+  /** A busy thread runs few tasks a second, and must still refuse calls as fast as they arrive. */
+  private static final int SHED_BATCH_SIZE = 512;
 
-  private static final long ANSWER_DECAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long DECAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** While shedding continues, a longer wait only adds latency. */
   private static final long OVERLOAD_MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -49,10 +50,11 @@ final class CallQueue {
   /** An overload has ended once nothing was shed for this long. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** A burst may last this long, which exceeds an election and the takeover of switches. */
+  private static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** 2 s, which exceeds an election and the takeover of switches. */
-  private static final int OVERLOAD_SAMPLE_COUNT = 8;
+  /** A longer time between two starts is a stall, and counts only as this. */
+  private static final long MAX_START_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A queue of this delay suffices to keep the window full. */
   private static final long OVERLOAD_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -92,12 +94,16 @@ final class CallQueue {
   private long decayNanos;
   private long lastShedNanos;
   private long overloadNanos;
-  private long sampleNanos;
-  private int sampledSize;
-  private boolean hasStartedSinceSample;
+  private long lastStartNanos;
 
-  /** The consecutive samples, among those in which an entry started, that found a longer queue. */
-  private int growthSampleCount;
+  /** For how long entries have started since the queue was empty. */
+  private long movingNanos;
+
+  /** The entries that were queued in about the last second, minus those that started. */
+  private double recentGrowth;
+
+  /** The same for a quarter of that time, which shows the end of a burst sooner. */
+  private double currentGrowth;
 
   /** A thread is in {@link #runEntries}, whose callbacks may end calls in turn. */
   private boolean isRunningEntries;
@@ -111,7 +117,7 @@ final class CallQueue {
     decayNanos = clock.getAsLong();
     lastShedNanos = decayNanos - RECOVERY_NANOS;
     overloadNanos = lastShedNanos;
-    sampleNanos = decayNanos;
+    lastStartNanos = decayNanos;
   }
 
   /**
@@ -126,6 +132,8 @@ final class CallQueue {
         return true;
       }
       if (isUrgent || !detectOverload(calls)) {
+        recentGrowth++;
+        currentGrowth++;
         calls.entries.add(entry);
         (isUrgent ? urgentEntries : otherEntries).add(entry);
         return false;
@@ -139,21 +147,15 @@ final class CallQueue {
   /** Returns whether a new call of that method must be refused. */
   private boolean detectOverload(MethodCalls calls) {
     long nowNanos = clock.getAsLong();
+    decayCounts();
     if (otherEntries.isEmpty()) {
-      growthSampleCount = 0;
-    }
-    if (nowNanos - sampleNanos >= SAMPLE_NANOS) {
-      if (otherEntries.size() <= sampledSize || nowNanos - sampleNanos >= RECOVERY_NANOS) {
-        growthSampleCount = 0;
-      } else if (hasStartedSinceSample) {
-        growthSampleCount++;
-      }
-      sampleNanos = nowNanos;
-      sampledSize = otherEntries.size();
-      hasStartedSinceSample = false;
+      movingNanos = 0;
+      recentGrowth = 0;
+      currentGrowth = 0;
     }
     boolean isOverloaded =
-        (growthSampleCount >= OVERLOAD_SAMPLE_COUNT || nowNanos - overloadNanos < RECOVERY_NANOS)
+        ((movingNanos > MAX_BURST_NANOS && recentGrowth > 0 && currentGrowth > 0)
+                || nowNanos - overloadNanos < RECOVERY_NANOS)
             && !calls.entries.isEmpty()
             && nowNanos - calls.entries.getFirst().getEnqueueNanos() > OVERLOAD_QUEUE_NANOS;
     overloadNanos = isOverloaded ? nowNanos : overloadNanos;
@@ -191,7 +193,7 @@ final class CallQueue {
     synchronized (this) {
       addInFlightCount(entry, -1);
       acknowledgedCount -= isAcknowledged ? 1 : 0;
-      decayAnswers();
+      decayCounts();
       recentAnswerCount += isAnswered ? 1 : 0;
     }
     runEntries();
@@ -220,7 +222,10 @@ final class CallQueue {
     } else {
       removeEntry(entry);
       addInFlightCount(entry, 1);
-      hasStartedSinceSample = true;
+      recentGrowth--;
+      currentGrowth--;
+      movingNanos += Math.min(decayNanos - lastStartNanos, MAX_START_GAP_NANOS);
+      lastStartNanos = decayNanos;
     }
     return entry;
   }
@@ -287,15 +292,18 @@ final class CallQueue {
   }
 
   private boolean hasFreeSlot() {
-    decayAnswers();
+    decayCounts();
     long allowance = Math.round(MAX_UNCOUNTED_CALLS * (1 - recentAnswerCount / BASE_WINDOW_SIZE));
     return inFlightCount - Math.clamp(allowance, 0, acknowledgedCount)
         < BASE_WINDOW_SIZE + (int) recentAnswerCount;
   }
 
-  private void decayAnswers() {
+  private void decayCounts() {
     long nowNanos = clock.getAsLong();
-    recentAnswerCount *= Math.exp((double) (decayNanos - nowNanos) / ANSWER_DECAY_NANOS);
+    double factor = Math.exp((double) (decayNanos - nowNanos) / DECAY_NANOS);
+    recentAnswerCount *= factor;
+    recentGrowth *= factor;
+    currentGrowth *= Math.pow(factor, 4);
     decayNanos = nowNanos;
   }
 }

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.election.SlowLeaderTimeout;
+import org.netquorum.consensus.log.EntryCache;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.replication.AckTable;
@@ -18,6 +19,7 @@ import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.AckBatch;
 import org.netquorum.consensus.wire.Append;
 import org.netquorum.consensus.wire.Command;
+import org.netquorum.consensus.wire.Delegation;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.FrontierNotice;
 import org.netquorum.consensus.wire.Handover;
@@ -123,6 +125,24 @@ final class FollowerRole implements Role {
         || lastContactNanos - lastAck.getSentNanos() >= Timing.TICK_NANOS) {
       sendAck();
     }
+  }
+
+  /** Completes the leader's delegated append with local entries, if they equal the leader's. */
+  void forwardEntries(PeerMessage message) {
+    Delegation delegation = message.getAppend().getDelegation();
+    long firstIndex = message.getAppend().getPreviousIndex() + 1;
+    EntryCache cache = replica.log().getCache();
+    if (firstIndex < cache.getFirstIndex() || delegation.getLastIndex() > verifiedIndex) {
+      return;
+    }
+    Append.Builder append = message.getAppend().toBuilder().clearDelegation();
+    int batchBytes = replica.options().limits().batchBytes();
+    for (LogEntry entry : cache.getEntries(firstIndex, delegation.getLastIndex(), batchBytes)) {
+      append.addTerms(entry.term()).addPayloads(entry.payload());
+    }
+    replica.forwardToAll(
+        List.of(delegation.getFollowerId()),
+        message.toBuilder().setAppend(append).build().toByteArray());
   }
 
   /** Returns whether this controller is the successor, and holds the leader's whole log. */

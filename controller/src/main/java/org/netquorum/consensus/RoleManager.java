@@ -89,6 +89,10 @@ public final class RoleManager implements Role.Transitions {
       }
     } else if (message.hasVoteRequest()) {
       answerVote(senderId, message.getVoteRequest());
+    } else if (message.getAppend().hasDelegation()) {
+      if (role instanceof FollowerRole follower) {
+        follower.forwardEntries(message);
+      }
     } else if (message.hasAppend()) {
       receiveAppend(message.getAppend(), payloads, encoded);
     } else {

@@ -181,6 +181,9 @@ public final class WireCodec {
 
   private static void validateAppend(long term, Append append) throws IOException {
     validateId(append.getLeaderId());
+    if (append.hasDelegation()) {
+      validateId(append.getDelegation().getFollowerId());
+    }
     if (append.hasHandover()) {
       validateId(append.getHandover().getSuccessorId());
     }

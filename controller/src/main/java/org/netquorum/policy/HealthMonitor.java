@@ -1,8 +1,10 @@
 package org.netquorum.policy;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,10 +21,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Adds the degraded controllers to the failure detector's results (journal/slow-hosts.md).
  *
- * <p>Each controller measures the round trips to four neighbors, and tells one that it is slow if
- * it is an outlier among them. A controller that most of its neighbors find slow announces that to
- * all. This runs on the consensus thread, whose work does not depend on a controller's switches or
- * clients, so it measures the host and the network, and not a load that would move with the roles.
+ * <p>Each controller measures the round trips to four neighbors, and tells all if one is an outlier
+ * among them. A controller that most of its neighbors report is degraded, and announces that itself
+ * for some time afterwards. This runs on the consensus thread, whose work does not depend on a
+ * controller's switches or clients, so it measures the host and the network, and not a load that
+ * would move with the roles.
  *
  * <p>Invariant: at most a third of the voters are degraded, and a live majority is not.
  */
@@ -55,7 +58,8 @@ public final class HealthMonitor implements PeerHealth {
     long unechoedSentNanos;
 
     long unechoedReceivedNanos;
-    boolean isSlow;
+    boolean isEchoRequested;
+    int slowTickCount;
   }
 
   private final int localId;
@@ -64,7 +68,7 @@ public final class HealthMonitor implements PeerHealth {
   private final Map<Integer, Peer> peersById = new TreeMap<>();
   private volatile Map<Integer, Integer> degradedMillisById = Map.of();
   private long tickCount;
-  private int slowTickCount;
+  private Map<Integer, Integer> slowMillisById = Map.of();
   private long lastSlowNanos;
   private long holdNanos;
 
@@ -119,6 +123,7 @@ public final class HealthMonitor implements PeerHealth {
     HealthProbe probe = HealthProbe.parseFrom(message);
     peer.lastProbe = probe;
     peer.receivedNanos = scheduler.getNanos();
+    peer.isEchoRequested |= probe.getRequestsEcho();
     if (peer.unechoedSentNanos == 0) {
       peer.unechoedSentNanos = probe.getSentNanos();
       peer.unechoedReceivedNanos = peer.receivedNanos;
@@ -132,67 +137,100 @@ public final class HealthMonitor implements PeerHealth {
   private void runTick(PeerChannel channel, List<Integer> voterIds, boolean hasCaughtUp) {
     long nowNanos = scheduler.getNanos();
     List<Integer> liveIds = voterIds.stream().filter(detector::isAlive).sorted().toList();
-    List<Integer> neighborIds = selectNeighbors(liveIds);
-    int previousMillis = announcedMillis;
-    assessSelf(hasCaughtUp ? neighborIds : List.of(), nowNanos);
+    List<Integer> neighborIds = hasCaughtUp ? selectNeighbors(localId, liveIds) : List.of();
+    Set<Integer> previousIds = listReportedIds();
+    assessNeighbors(neighborIds, nowNanos);
+    assessSelf(hasCaughtUp ? findReportedMillis(localId, liveIds, nowNanos) : 0, nowNanos);
     publishDegradedIds(liveIds, voterIds.size(), nowNanos);
     boolean announces =
-        (announcedMillis == 0) != (previousMillis == 0)
-            || (announcedMillis > 0 && ++tickCount % ANNOUNCEMENT_TICKS == 0);
-    for (int id : announces ? voterIds : neighborIds) {
-      if (id != localId) {
-        sendProbe(
-            channel, id, neighborIds.contains(id) ? assessPeer(id, neighborIds, nowNanos) : 0);
+        !listReportedIds().equals(previousIds)
+            || (!previousIds.isEmpty() && ++tickCount % ANNOUNCEMENT_TICKS == 0);
+    for (int id : voterIds) {
+      if (id != localId && (announces || neighborIds.contains(id) || getPeer(id).isEchoRequested)) {
+        sendProbe(channel, id, neighborIds.contains(id));
       }
     }
   }
 
+  private Set<Integer> listReportedIds() {
+    Set<Integer> ids = new HashSet<>(slowMillisById.keySet());
+    if (announcedMillis > 0) {
+      ids.add(localId);
+    }
+    return ids;
+  }
+
   /** The relation is symmetric, and reaches beyond the consecutive ids of one region. */
-  private List<Integer> selectNeighbors(List<Integer> liveIds) {
-    int index = liveIds.indexOf(localId);
+  private static List<Integer> selectNeighbors(int subjectId, List<Integer> liveIds) {
+    int index = liveIds.indexOf(subjectId);
     int stride = Math.max(2, liveIds.size() / 3);
     return index < 0
         ? List.of()
         : IntStream.of(1, -1, stride, -stride)
             .mapToObj(offset -> liveIds.get(Math.floorMod(index + offset, liveIds.size())))
-            .filter(id -> id != localId)
+            .filter(id -> id != subjectId)
             .distinct()
             .toList();
   }
 
-  /** Returns the peer's excess in milliseconds if it is slow, and otherwise 0. */
-  private int assessPeer(int id, List<Integer> neighborIds, long nowNanos) {
-    long[] otherNanos =
-        neighborIds.stream()
-            .filter(other -> other != id)
-            .mapToLong(other -> getPeer(other).delay.computeExcessNanos(nowNanos))
-            .filter(nanos -> nanos >= 0)
-            .sorted()
-            .toArray();
-    Peer peer = getPeer(id);
-    long excessNanos = peer.delay.computeExcessNanos(nowNanos);
-    long minExcessNanos = peer.isSlow ? MIN_EXCESS_NANOS / 2 : MIN_EXCESS_NANOS;
-    peer.isSlow =
-        otherNanos.length > 0
-            && excessNanos > minExcessNanos + OUTLIER_FACTOR * otherNanos[otherNanos.length / 2];
-    return peer.isSlow ? (int) Math.min(excessNanos / MILLISECOND_NANOS, Integer.MAX_VALUE) : 0;
+  private void assessNeighbors(List<Integer> neighborIds, long nowNanos) {
+    Map<Integer, Long> excessNanosById = new TreeMap<>();
+    neighborIds.forEach(
+        id -> excessNanosById.put(id, getPeer(id).delay.computeExcessNanos(nowNanos)));
+    Map<Integer, Integer> millisById = new TreeMap<>();
+    peersById.forEach((id, peer) -> {
+      long excessNanos = excessNanosById.getOrDefault(id, -1L);
+      if (!neighborIds.contains(id)) {
+        peer.delay.cancelRequests();
+      }
+      long minExcessNanos =
+          slowMillisById.containsKey(id) ? MIN_EXCESS_NANOS / 2 : MIN_EXCESS_NANOS;
+      boolean isSlow =
+          excessNanos > minExcessNanos
+              && isOutlier(id, excessNanos - minExcessNanos, excessNanosById);
+      peer.slowTickCount = isSlow ? peer.slowTickCount + 1 : 0;
+      if (peer.slowTickCount >= CONFIRMATION_TICKS) {
+        millisById.put(id, (int) Math.min(excessNanos / MILLISECOND_NANOS, Integer.MAX_VALUE));
+      }
+    });
+    slowMillisById = millisById;
   }
 
-  private void assessSelf(List<Integer> neighborIds, long nowNanos) {
+  private static boolean isOutlier(int id, long excessNanos, Map<Integer, Long> excessNanosById) {
+    long[] otherNanos =
+        excessNanosById.entrySet().stream()
+            .filter(other -> other.getKey() != id && other.getValue() >= 0)
+            .mapToLong(Map.Entry::getValue)
+            .sorted()
+            .toArray();
+    return otherNanos.length > 0
+        && excessNanos > OUTLIER_FACTOR * otherNanos[otherNanos.length / 2];
+  }
+
+  /** Returns the median of the reported excesses if most neighbors report one, and otherwise 0. */
+  private int findReportedMillis(int subjectId, List<Integer> liveIds, long nowNanos) {
+    List<Integer> neighborIds = selectNeighbors(subjectId, liveIds);
     int[] excessMillis =
         neighborIds.stream()
-            .mapToInt(id -> findRecentProbe(id, nowNanos).getReceiverExcessMillis())
+            .map(id ->
+                id == localId
+                    ? slowMillisById
+                    : findRecentProbe(id, nowNanos).getExcessMillisByIdMap())
+            .mapToInt(millisById -> millisById.getOrDefault(subjectId, 0))
             .filter(millis -> millis > 0)
             .sorted()
             .toArray();
-    slowTickCount = excessMillis.length > neighborIds.size() / 2 ? slowTickCount + 1 : 0;
-    if (slowTickCount >= CONFIRMATION_TICKS) {
+    return excessMillis.length > neighborIds.size() / 2 ? excessMillis[excessMillis.length / 2] : 0;
+  }
+
+  private void assessSelf(int reportedMillis, long nowNanos) {
+    if (reportedMillis > 0) {
       if (announcedMillis == 0) {
         boolean isRelapse = holdNanos > 0 && nowNanos - lastSlowNanos < 2 * MAX_HOLD_NANOS;
         holdNanos = isRelapse ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
       }
       lastSlowNanos = nowNanos;
-      announcedMillis = excessMillis[excessMillis.length / 2];
+      announcedMillis = reportedMillis;
     } else if (nowNanos - lastSlowNanos >= holdNanos) {
       announcedMillis = 0;
     }
@@ -200,9 +238,16 @@ public final class HealthMonitor implements PeerHealth {
 
   private void publishDegradedIds(List<Integer> liveIds, int voterCount, long nowNanos) {
     Map<Integer, Integer> millisById = new TreeMap<>();
+    boolean hasReports =
+        liveIds.stream()
+            .anyMatch(id -> findRecentProbe(id, nowNanos).getExcessMillisByIdCount() > 0);
     for (int id : liveIds) {
       int millis =
           id == localId ? announcedMillis : findRecentProbe(id, nowNanos).getSenderExcessMillis();
+      // A controller may be too slow to announce anything.
+      if (millis == 0 && hasReports) {
+        millis = findReportedMillis(id, liveIds, nowNanos);
+      }
       if (millis > 0) {
         millisById.put(id, millis);
       }
@@ -218,13 +263,14 @@ public final class HealthMonitor implements PeerHealth {
     degradedMillisById = millisById;
   }
 
-  private void sendProbe(PeerChannel channel, int id, int excessMillis) {
+  private void sendProbe(PeerChannel channel, int id, boolean requestsEcho) {
     Peer peer = getPeer(id);
     long nowNanos = scheduler.getNanos();
     HealthProbe.Builder probe =
         HealthProbe.newBuilder()
             .setSentNanos(nowNanos)
-            .setReceiverExcessMillis(excessMillis)
+            .setRequestsEcho(requestsEcho)
+            .putAllExcessMillisById(slowMillisById)
             .setSenderExcessMillis(announcedMillis);
     // The clocks' rates differ, so a long delay of the echo would falsify the shortest round trip.
     long echoDelayNanos = nowNanos - peer.unechoedReceivedNanos;
@@ -232,6 +278,10 @@ public final class HealthMonitor implements PeerHealth {
       probe.setEchoedNanos(peer.unechoedSentNanos).setEchoDelayNanos(echoDelayNanos);
     }
     peer.unechoedSentNanos = 0;
+    peer.isEchoRequested = false;
+    if (requestsEcho) {
+      peer.delay.recordRequest(nowNanos);
+    }
     channel.send(id, probe.build().toByteArray());
   }
 

@@ -12,6 +12,13 @@ final class PeerDelay {
   /** A pause of either process lengthens fewer round trips than this. */
   private static final int MIN_SAMPLE_COUNT = 3;
 
+  /**
+   * With the confirmation of a slow peer, this exceeds the pauses that the peer survives as alive.
+   */
+  private static final long SILENCE_NANOS = 400_000_000;
+
+  private static final long NO_REQUEST = Long.MAX_VALUE;
+
   private record Sample(long receivedNanos, long roundTripNanos) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
@@ -19,7 +26,19 @@ final class PeerDelay {
   private long previousMinimumNanos = Long.MAX_VALUE;
   private long intervalEndNanos = Long.MIN_VALUE;
 
+  /** The time of the first request since the last sample. */
+  private long requestNanos = NO_REQUEST;
+
+  void recordRequest(long nowNanos) {
+    requestNanos = Math.min(requestNanos, nowNanos);
+  }
+
+  void cancelRequests() {
+    requestNanos = NO_REQUEST;
+  }
+
   void addSample(long roundTripNanos, long nowNanos) {
+    cancelRequests();
     if (nowNanos >= intervalEndNanos) {
       intervalEndNanos = nowNanos + BASELINE_INTERVAL_NANOS;
       previousMinimumNanos = currentMinimumNanos;
@@ -33,8 +52,11 @@ final class PeerDelay {
     }
   }
 
-  /** Returns the median excess, or -1 without enough recent samples. */
+  /** Returns the time of a silence, the median excess, or -1 without enough recent samples. */
   long computeExcessNanos(long nowNanos) {
+    if (requestNanos < nowNanos - SILENCE_NANOS) {
+      return nowNanos - requestNanos;
+    }
     if (samples.size() < MIN_SAMPLE_COUNT
         || nowNanos - samples.getLast().receivedNanos() > WINDOW_NANOS) {
       return -1;

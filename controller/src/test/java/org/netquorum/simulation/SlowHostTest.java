@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.model.EventQueue;
+import org.netquorum.runtime.ControllerThread;
 
 /** Nine controllers in three regions, of which some become slow. */
 @Tag("simulation")
@@ -70,6 +71,16 @@ class SlowHostTest {
     load.runLoad(3_000, 10);
     assertEquals(List.of(), OpenLoopLoad.selectFailures(load.awaitResults(_ -> true)));
     assertEquals(List.of(), listDegradedIds());
+  }
+
+  @Test
+  void controllerThatIsTooSlowToAnnounceItLosesItsSwitches() {
+    int slowId = getLeaderId() % MEMBER_COUNT + 1;
+    deployment.getHost(slowId).getThread(ControllerThread.CONSENSUS).pause();
+    deployment.getEvents().runFor(2_000);
+    assertEquals(List.of(slowId), listDegradedIds());
+    assertEquals(
+        0, deployment.readStatus(getLeaderId()).getControllers(slowId - 1).getOwnedSwitchCount());
   }
 
   @Test

@@ -15,11 +15,12 @@ public final class PeerProgress {
   /** The catch-up batches of the largest size that a follower may have left to store. */
   private static final int MAX_CATCH_UP_BATCHES = 4;
 
-  private static final int BASE_WINDOW_BYTES = 64 << 10;
+  static final int BASE_WINDOW_BYTES = 64 << 10;
 
   private record Batch(long endIndex, long sizeBytes) {}
 
   final Member member;
+  final CatchUpSource source;
 
   /** The next entry to send. */
   long nextIndex;
@@ -51,8 +52,14 @@ public final class PeerProgress {
   private long unansweredSinceNanos;
   private boolean unanswered;
 
+  /** What the follower's region had received at {@link #lagStartNanos}. */
+  private long awaitedRegionIndex;
+
+  private long lagStartNanos;
+
   PeerProgress(Member member, long nextIndex, long nowNanos) {
     this.member = member;
+    source = new CatchUpSource(nowNanos);
     this.nextIndex = nextIndex;
     startIndex = nextIndex - 1;
     window = new ThroughputWindow(BASE_WINDOW_BYTES, nowNanos);
@@ -76,6 +83,15 @@ public final class PeerProgress {
 
   boolean isReachable(long nowNanos, PeerHealth health) {
     return health.isAlive(member.id()) && nowNanos - lastReceivedNanos < UNREACHABLE_NANOS;
+  }
+
+  /** Returns for how long the follower has lacked an entry that its region has. */
+  long measureLagNanos(long regionIndex, long nowNanos) {
+    if (receivedIndex >= awaitedRegionIndex) {
+      awaitedRegionIndex = regionIndex;
+      lagStartNanos = nowNanos;
+    }
+    return nowNanos - lagStartNanos;
   }
 
   boolean hasAnswered() {

@@ -2,12 +2,14 @@ package org.netquorum.consensus.replication;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.Replica;
+import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.WireCodec;
 import org.netquorum.consensus.log.EntryCache;
 import org.netquorum.consensus.log.LocalLog;
@@ -16,6 +18,7 @@ import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.consensus.snapshot.SnapshotManager;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.Append;
+import org.netquorum.consensus.wire.Delegation;
 import org.netquorum.consensus.wire.Rejection;
 import org.netquorum.consensus.wire.RelayPlan;
 import org.netquorum.model.Member;
@@ -26,16 +29,24 @@ import org.netquorum.model.Member;
  *
  * <p>Heartbeats wait behind entries, so the entries in flight must drain quickly. The leader's
  * admission keeps the shared batches within the throughput of a majority. A follower that is slower
- * gets entries only within its own {@link ThroughputWindow}.
+ * gets entries only within its own {@link ThroughputWindow}, if possible from a {@link
+ * CatchUpSource}.
  */
 public final class Replicator {
   private static final int BATCHES_PER_WINDOW = 4;
+
+  /** A follower that is this far behind its region's source leaves the shared batches. */
+  private static final long MAX_REGION_LAG_NANOS = Timing.STALL_TIMEOUT_NANOS / 4;
 
   private final Replica replica;
   private final SnapshotManager snapshots;
   private final RegionRelay relay;
   private final RelayPlanner planner;
   private final Map<Integer, PeerProgress> peers = new TreeMap<>();
+
+  /** By region: a follower to which the leader itself has sent the last shared batch. */
+  private final Map<String, PeerProgress> sourcesByRegion = new HashMap<>();
+
   private String localRegion = "";
 
   /** The fields that all appends of the current round share. */
@@ -85,11 +96,15 @@ public final class Replicator {
     long nowNanos = replica.getNanos();
     BitSet stalledIds = BitSet.valueOf(header.getStalledIds().asReadOnlyByteBuffer());
     List<PeerProgress> currentPeers = new ArrayList<>();
+    List<PeerProgress> otherPeers = new ArrayList<>();
     for (PeerProgress peer : peers.values()) {
+      updateSource(peer, previousIndex, nowNanos);
       if (!peer.isReachable(nowNanos, replica.health())) {
         // Its answer to a heartbeat will say where to continue.
         peer.rewindTo(broadcastIndex + 1, 0);
+        peer.source.stop();
       } else if (peer.nextIndex == previousIndex + 1
+          && peer.source.getPeer() == null
           && cache.getBytesAfter(peer.getWindowStartIndex()) <= 2 * limits.getWindowBytes()
           && (!stalledIds.get(peer.member.id())
               || cache.getBytesAfter(peer.receivedIndex) <= computeWindowBytes(peer))) {
@@ -97,12 +112,47 @@ public final class Replicator {
         peer.nextIndex = broadcastIndex + 1;
         continue;
       }
+      otherPeers.add(peer);
+    }
+    // A source gets the batch before it is told to forward it.
+    sendSharedBatch(currentPeers, createAppend(previousIndex, entries));
+    for (PeerProgress peer : otherPeers) {
       sendCatchUpBatches(peer);
       if (peer.isHeartbeatDue(nowNanos)) {
         sendHeartbeat(peer);
       }
     }
-    sendSharedBatch(currentPeers, createAppend(previousIndex, entries));
+  }
+
+  private void updateSource(PeerProgress peer, long previousIndex, long nowNanos) {
+    PeerProgress candidate = sourcesByRegion.get(peer.member.region());
+    if (candidate == null || !candidate.equals(peer.source.getPeer())) {
+      peer.source.stop();
+    }
+    peer.source.checkProgress(peer.receivedIndex, peer.nextIndex - 1, previousIndex, nowNanos);
+    // A follower that has matched no append is still searching for the end of the common prefix.
+    if (candidate != null
+        && peer.measureLagNanos(candidate.receivedIndex, nowNanos) > MAX_REGION_LAG_NANOS
+        && peer.receivedIndex > 0
+        && !candidate.equals(peer)) {
+      peer.source.start(candidate, nowNanos);
+    }
+  }
+
+  /** Keeps a region's source until another is clearly ahead of it. */
+  private void selectSources(List<PeerProgress> adjacentPeers) {
+    sourcesByRegion.values().retainAll(adjacentPeers);
+    EntryCache cache = replica.log().getCache();
+    for (PeerProgress peer : adjacentPeers) {
+      sourcesByRegion.merge(
+          peer.member.region(),
+          peer,
+          (kept, other) ->
+              cache.getBytesAfter(kept.receivedIndex) - cache.getBytesAfter(other.receivedIndex)
+                      > PeerProgress.BASE_WINDOW_BYTES
+                  ? other
+                  : kept);
+    }
   }
 
   public void receiveAck(PeerProgress peer, Ack ack) {
@@ -130,6 +180,7 @@ public final class Replicator {
     plan.getGroupsList().forEach(group -> group.getMemberIdsList().forEach(relayedIds::set));
     List<Integer> allIds = new ArrayList<>();
     List<Integer> adjacentIds = new ArrayList<>();
+    selectSources(currentPeers.stream().filter(peer -> !relayedIds.get(peer.member.id())).toList());
     long nowNanos = replica.getNanos();
     for (PeerProgress peer : currentPeers) {
       peer.recordSend(nowNanos);
@@ -174,8 +225,13 @@ public final class Replicator {
     }
   }
 
+  /** Requests to a source wait behind its own entries, and are not yet on their way to the peer. */
   private long computeWindowBytes(PeerProgress peer) {
-    return peer.computeWindowBytes(replica.getNanos(), replica.health());
+    PeerProgress source = findSource(peer);
+    long waitingBytes =
+        source == null ? 0 : replica.log().getCache().getBytesAfter(source.receivedIndex);
+    return peer.computeWindowBytes(replica.getNanos(), replica.health())
+        + Math.min(waitingBytes, replica.options().limits().getWindowBytes());
   }
 
   private void sendEntriesFromDisk(PeerProgress peer, long fromIndex, List<LogEntry> entries) {
@@ -192,15 +248,36 @@ public final class Replicator {
   }
 
   private void sendEntries(PeerProgress peer, List<LogEntry> entries) {
-    send(peer, createAppend(peer.nextIndex - 1, entries));
+    PeerProgress source = findSource(peer);
+    if (source != null) {
+      long lastIndex = entries.getLast().index();
+      Append.Builder append =
+          createAppend(peer.nextIndex - 1, List.of())
+              .setDelegation(
+                  Delegation.newBuilder().setFollowerId(peer.member.id()).setLastIndex(lastIndex));
+      replica.send(source.member.id(), replica.createMessage().setAppend(append));
+    } else {
+      send(peer, createAppend(peer.nextIndex - 1, entries));
+    }
     peer.recordCatchUpBatch(
         entries.getLast().index(), entries.stream().mapToLong(EntryCache::getSizeBytes).sum());
+  }
+
+  /** A source serves only from its memory, which holds about what the leader's does. */
+  private @Nullable PeerProgress findSource(PeerProgress peer) {
+    long lagBytes = replica.log().getCache().getBytesAfter(peer.nextIndex - 1);
+    return lagBytes < replica.options().limits().cacheBytes() / 2 ? peer.source.getPeer() : null;
   }
 
   private void sendHeartbeat(PeerProgress peer) {
     SnapshotInfo snapshot = needsSnapshot(peer) ? snapshots.requireSnapshot(peer.nextIndex) : null;
     if (snapshot == null) {
-      long previousIndex = Math.max(peer.nextIndex - 1, replica.log().getBaseIndex());
+      // It may overtake the entries that a source sends, and must not be rejected for that.
+      long sentIndex =
+          findSource(peer) != null
+              ? Math.min(peer.receivedIndex, peer.nextIndex - 1)
+              : peer.nextIndex - 1;
+      long previousIndex = Math.max(sentIndex, replica.log().getBaseIndex());
       send(peer, createAppend(previousIndex, List.of()));
     } else {
       send(

@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.model.ExpectedFailures;
 
 /** Links that are slower than the offered load, with the default limits. Controller 1 leads. */
 class BandwidthScenarioTest {
@@ -110,16 +109,40 @@ class BandwidthScenarioTest {
   @Test
   void followerWithTheSmallerShareOfASaturatedUplinkStaysReady() {
     Scenario scenario = createScenario(3);
-    scenario.network.limitDownlink(2, 4);
-    scenario.network.limitDownlink(3, 2);
-    assertTrue(runLoad(scenario, 5, 20_000) > 800, "the majority lost throughput");
-
-    ExpectedFailures.expectFailure(
-        "OUTAGE-1",
-        "c3 fell behind",
-        () -> assertTrue(scenario.getController(3).getLog().isReady(), "c3 fell behind"));
-    scenario.runFor(30_000);
+    scenario.network.limitConnection(1, 2, 4);
+    scenario.network.limitConnection(1, 3, 2);
+    long completedCount = 0;
+    for (int count = 0; count < 200; count++) {
+      completedCount += runLoad(scenario, 5, 100);
+      assertTrue(scenario.getController(3).getLog().isReady(), "c3 fell behind in step " + count);
+    }
+    assertTrue(completedCount > 800, "the majority lost throughput");
+    scenario.runFor(1_000);
     assertEquals(scenario.write(1), scenario.read(3));
+  }
+
+  @Test
+  void followerCatchesUpFromItsOwnRegion() {
+    Scenario scenario = createScenario(3);
+    scenario.getController(3).killProcess();
+    runLoad(scenario, 1, 4000);
+    // The 4 MB would take 32 s from the leader.
+    scenario.network.limitConnection(1, 3, 1);
+    scenario.getController(3).start();
+    scenario.runFor(3000);
+    assertEquals(scenario.write(1), scenario.read(3));
+  }
+
+  @Test
+  void followerThatItsRegionCannotReachCatchesUpFromTheLeader() {
+    Scenario scenario = createScenario(3);
+    scenario.getController(3).killProcess();
+    runLoad(scenario, 1, 4000);
+    scenario.network.limitConnection(1, 3, 10);
+    scenario.network.setDropFilter((senderId, receiverId, _) -> senderId == 2 && receiverId == 3);
+    scenario.getController(3).start();
+    scenario.runFor(6000);
+    assertTrue(scenario.getController(3).getLog().isReady());
   }
 
   @Test

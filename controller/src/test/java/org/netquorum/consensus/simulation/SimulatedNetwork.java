@@ -92,8 +92,12 @@ public final class SimulatedNetwork {
   /** Unlike with {@link #limitUplink}, messages to different receivers progress concurrently. */
   void limitUplinkPerConnection(int id, double rateMbps) {
     for (int receiverId = 1; receiverId <= controllerCount; receiverId++) {
-      connectionLinks.put(List.of(id, receiverId), new SlowLink(cluster.getEvents(), rateMbps));
+      limitConnection(id, receiverId, rateMbps);
     }
+  }
+
+  void limitConnection(int senderId, int receiverId, double rateMbps) {
+    connectionLinks.put(List.of(senderId, receiverId), new SlowLink(cluster.getEvents(), rateMbps));
   }
 
   SlowLink limitDownlink(int id, double rateMbps) {
