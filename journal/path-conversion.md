@@ -19,7 +19,7 @@ A conversion to segments uses no headroom: it would keep those entries for good.
 A new link was first verified by a small probe and measured afterwards, so the paths that waited for it got per-hop rules, and a new revision a moment later. Its first probe now has the full size, and a small one follows.
 
 On a local cluster, 2,995 reservations that release 0.3.0 had stored on 300 switches converted after the upgrade. A load with a switch failure then ended with 6,630 rules for 3,037 reservations, and `check` found no violation.
-That restart also restarted the emulated switches, so it does not show that no packet is lost; the simulator's conversions do.
+That restart also restarted the emulated switches, so it does not show that no packet is lost; `LinkProbeTest` does, in both directions, with a packet every millisecond of virtual time.
 
 **Found by reading.** An inventory change simulates its detours and then logs them, and stops the controller if they differ. The view can change in between, and with it the form and the booked entries.
 The simulation now remembers each size that it read.

@@ -90,6 +90,32 @@ class LinkProbeTest {
   }
 
   @Test
+  void pathConvertsWithoutLossToTheFormThatItsLinkCarries() {
+    cabling.setMtu(new PortId(0, 1), 1504);
+    startVerifiedNetwork();
+    Reservation reservation = reservePath(100_000);
+    // The ingress rule and the path's own egress rule.
+    assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
+
+    cabling.setMtu(new PortId(0, 1), 1512);
+    deliverUntilConverted(reservation, /* expectedRuleCount= */ 3);
+    cabling.setMtu(new PortId(0, 1), 1504);
+    deliverUntilConverted(reservation, /* expectedRuleCount= */ 2);
+  }
+
+  /** Traces a packet every millisecond, until the rules of the earlier form are deleted too. */
+  private void deliverUntilConverted(Reservation reservation, int expectedRuleCount) {
+    for (int millis = 0, convertedMillis = 0; convertedMillis < 3000; millis++) {
+      assertTrue(millis < PERIOD_MILLIS + 20_000, "the path is not converted");
+      PacketTrace trace = dataPlane.tracePacket(reservation);
+      assertTrue(dataPlane.isDelivered(reservation, trace), trace::toString);
+      convertedMillis += trace.pathRules().size() == expectedRuleCount ? 1 : 0;
+      deployment.getEvents().runFor(1);
+    }
+    assertEquals(ReservationState.INSTALLED, getReservation().getState());
+  }
+
+  @Test
   void cableToAPortWithoutALinkIsMiscabled() {
     cabling.removeCable(new PortId(0, 1));
     dataPlane.addCable(new PortId(0, 1), new PortId(1, 7));
