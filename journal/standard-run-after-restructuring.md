@@ -20,4 +20,4 @@ There are 1.0 million static rules and sentinels beside 1.4 million rules of pat
 
 **Checked.** The history of a run of 5143666 with seed 4203 passed `check`.
 
-**Next.** Profile the storm and the peak at this size. The [permit at the commit](write-permit.md) has not been measured with spare cores.
+**Next.** [The profile](storm-profile.md) of the storm and the peak at this size. The [permit at the commit](write-permit.md) has not been measured with spare cores.
