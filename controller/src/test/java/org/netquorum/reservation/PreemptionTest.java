@@ -17,6 +17,7 @@ import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 
@@ -176,6 +177,18 @@ class PreemptionTest {
     reservePath("gold", "ab", 100, 0);
     assertEquals(List.of("plain"), listPreemptedIds());
     cluster.assertRefused(Reason.NO_CAPACITY, submitReserve("second", "ab", 100, 0));
+  }
+
+  @Test
+  void victimIsSparedIfTheRestDependsOnASwitchThatDoesNotAnswer() {
+    cluster = new ScriptedCluster("a b 100 10", "c a 100 10");
+    reservePath("stuck", "cb", 50, 7);
+    reservePath("bulk", "ab", 50, 7);
+    long revision = getRecord("bulk").revision();
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch("c"), SwitchCondition.UNANSWERED_BARRIER);
+    cluster.assertRefused(Reason.NO_CAPACITY, submitReserve("gold", "ab", 100, 0));
+    assertEquals(revision, getRecord("bulk").revision());
   }
 
   @Test

@@ -15,7 +15,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
@@ -139,7 +142,7 @@ final class Preemptor {
     int[] links = progress.links;
     progress.links = null;
     if (links != null && pathRules.isValidPath(links, path.demand())) {
-      var selector = new VictimSelector(state, path, state.findSlot(id), this::isReachable);
+      var selector = new VictimSelector(state, path, state.findSlot(id), this::canConfirm);
       int shortLink = selector.selectVictims(listDirectedLinks(path, links));
       if (shortLink == VictimSelector.NO_LINK) {
         progress.finalResult = Result.INCONCLUSIVE;
@@ -175,8 +178,23 @@ final class Preemptor {
     return isSearching ? Result.DEFERRED : Result.INCONCLUSIVE;
   }
 
-  private boolean isReachable(int switchIndex) {
-    return switchStates.getSwitchState(switchIndex) != SwitchState.UNREACHABLE;
+  /** Counting on a record that is stuck would break the other victims at each retry, in vain. */
+  private boolean canConfirm(EncodedRecord record) {
+    if (!isResponsive(record.getSource())
+        || (record.isBidirectional() && !isResponsive(record.getDestination()))) {
+      return false;
+    }
+    PathVersion movedPath =
+        record.getPathCount() > record.getLegCount() ? record.decode().getCurrentPath() : null;
+    return movedPath == null
+        || Arrays.stream(movedPath.links())
+            .map(state.getInventory()::getTarget)
+            .allMatch(this::isResponsive);
+  }
+
+  private boolean isResponsive(int switchIndex) {
+    return switchStates.getSwitchState(switchIndex) != SwitchState.UNREACHABLE
+        && !switchStates.hasCondition(switchIndex, SwitchCondition.UNANSWERED_BARRIER);
   }
 
   private static int[] listDirectedLinks(PathRequirement path, int[] links) {

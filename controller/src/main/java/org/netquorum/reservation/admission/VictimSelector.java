@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -36,7 +36,7 @@ final class VictimSelector {
   private final ReplicaState state;
   private final PathRequirement path;
   private final int winnerSlot;
-  private final IntPredicate isReachable;
+  private final Predicate<EncodedRecord> canConfirm;
 
   /** By directed link: the bandwidth that it lacks, without that of {@link #victims}. */
   private final Int2LongMap missingMbps = new Int2LongLinkedOpenHashMap();
@@ -47,11 +47,14 @@ final class VictimSelector {
 
   /** {@code winnerSlot} is -1 in a reserve. */
   VictimSelector(
-      ReplicaState state, PathRequirement path, int winnerSlot, IntPredicate isReachable) {
+      ReplicaState state,
+      PathRequirement path,
+      int winnerSlot,
+      Predicate<EncodedRecord> canConfirm) {
     this.state = state;
     this.path = path;
     this.winnerSlot = winnerSlot;
-    this.isReachable = isReachable;
+    this.canConfirm = canConfirm;
   }
 
   /** Returns one of {@code directedLinks} that no selection makes fit, or {@link #NO_LINK}. */
@@ -84,7 +87,7 @@ final class VictimSelector {
     return missingMbps.containsKey(link);
   }
 
-  /** Only an ingress that answers frees bandwidth. */
+  /** Only a confirmation frees bandwidth. */
   private void addRecord(int link, int slot) {
     EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
     long bookedMbps = 0;
@@ -99,8 +102,7 @@ final class VictimSelector {
     }
     if (slot == winnerSlot) {
       missingMbps.mergeLong(link, -bookedMbps, Long::sum);
-    } else if (isReachable.test(record.getSource())
-        && (!record.isBidirectional() || isReachable.test(record.getDestination()))) {
+    } else if (canConfirm.test(record)) {
       missingMbps.mergeLong(link, reservedMbps - bookedMbps, Long::sum);
       if (reservedMbps > 0 && record.getPriority() > path.getPriority()) {
         candidatesBySlot

@@ -1,0 +1,39 @@
+# Preemption
+
+**Problem.** Tried as a carrier would, a gold service lost its only detour to bulk traffic in 5 of 10 cuts. Restoring in the order of priority cannot fix that alone: each controller restores its own share,
+and the bulk traffic may already be on the detour. The winner must be able to take bandwidth, and no link may be overbooked meanwhile, in the log or on the wire.
+
+| Option | Gain | Cost |
+|---|---|---|
+| One block accepts the winner and evicts the victims. The winner's path books nothing until they confirm | Atomic, and `COMMITTED` after one commit | New operations, free bandwidth that can be negative, and a new wait in the ingress rule, the meter, resizes, reads and snapshots. Designed, not built |
+| Mark the victims down, and let the winner retry | Nothing new | The victims still book their paths, and return at their next retry. Any request can take the rest |
+| Decide the victims, hold the bandwidth in the leader, then admit the winner as usual | The existing invariants cover every step; the data plane does not change | One more commit before the winner exists. A fault in between interrupts the victims in vain |
+
+The third was chosen, because the winner's packets must wait for the victims' confirmation in every design, and a lost hold costs time but never a wrong booking. The first was not measured against it.
+
+## Choices
+
+- **The search needs bandwidth by priority.** The table omits the default priority, which is the total minus the others. Plain reservations therefore do not touch it, and it is allocated with the first other priority.
+  A refusal gets a further search only if a lower priority exists, and one link of its cut could be freed.
+- **Lowest before fewest.** The search admits one more priority at a time, and takes the first path. Within a priority it minimizes delay and not the number of victims, which is not additive over links.
+- **The hold alone is not enough.** A victim shares its own retiring booking, so it needs no free bandwidth to return. A proposal is also sent again if it is overdue, and its copy would preempt a second time.
+  So the proposals of the winner and the victims are deferred until the hold ends.
+- **Holds are served in order.** If each waited for room beside all others, a steady stream of winners would starve the oldest.
+- **Only what can confirm counts.** The first version counted any record whose source was reachable. One that was stuck, behind an unanswered barrier or in a move to a dead switch,
+  would have broken the other victims at each retry of a `DOWN` winner. That was found by reading.
+- **A dry run** first skipped preemption, and was refused where the reserve succeeded. Its origin now makes the same search.
+
+## Measurements
+
+Three controllers and the emulator on three cores of a busy host. 1,000 reservations of 1 Mbit/s fill a path of two links; three runs each, of which the first is cold.
+
+| Winner | Victims | Request to `INSTALLED` | Release until all victims are installed again |
+|---|---|---|---|
+| 1 Mbit/s | 1 | 275, 76, 76 ms | 0.12 to 0.21 s |
+| 1,000 Mbit/s | 1,000 | 408, 230, 214 ms | 0.36 to 0.67 s |
+
+## Tests
+
+The simulator's usual bandwidths marked 2 reservations as preempted in 6 seeds, so the seeds with priorities use three times as much. Of 60 seeds, 13 then failed with one rule too many.
+That was the checker: a `DOWN` reservation keeps the shared rules at its destination by design, and the other seeds had rarely ended with one. With those rules counted, the 13 pass.
+The final check now also fails if a `DOWN` reservation would fit by preempting.
