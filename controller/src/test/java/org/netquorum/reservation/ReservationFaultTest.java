@@ -18,6 +18,7 @@ import org.netquorum.reservation.wire.Request;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.Pipeline;
 
 /** The faults that a reply derives from the view. */
 class ReservationFaultTest {
@@ -62,8 +63,12 @@ class ReservationFaultTest {
     assertEquals(expected, formatFaults());
   }
 
-  @Test
-  void foreignRuleIsAFaultOfExactlyTheReservationsWhosePacketsItCanTake() {
+  /** {@code labelPriority} is that of the rule that takes a path's packets from a link. */
+  @ParameterizedTest
+  @CsvSource({"0, 40000", "1512, 50000"})
+  void foreignRuleIsAFaultOfExactlyTheReservationsWhosePacketsItCanTake(
+      int mtuBytes, int labelPriority) {
+    cluster.linkStates.mtuBytes = mtuBytes;
     ReservationRecord first = reserveWithPorts("first", "a", 7, "b", 9);
     ReservationRecord second = reserveWithPorts("second", "b", 8, "a", 9);
     int source = record.demand().source();
@@ -72,13 +77,16 @@ class ReservationFaultTest {
     cluster.linkStates.setOverridingRule(
         source, new FlowKey(0, 39_999, FlowMatch.ANY.withInPort(7)));
     assertEquals(List.of("", "FOREIGN_RULE a 0", ""), faults.get());
-    cluster.linkStates.setOverridingRule(source, new FlowKey(0, 40_000, FlowMatch.ANY_MPLS));
+    cluster.linkStates.setOverridingRule(
+        source,
+        new FlowKey(0, Math.max(labelPriority, Pipeline.BINDING_PRIORITY), FlowMatch.ANY_MPLS));
     assertEquals(List.of("FOREIGN_RULE a 0", "", "FOREIGN_RULE a 0"), faults.get());
     cluster.linkStates.setOverridingRule(source, new FlowKey(0, 35_000, FlowMatch.ANY));
     assertEquals(List.of("", "", ""), faults.get());
     cluster.linkStates.setOverridingRule(
         cluster.getState().getInventory().findSwitch("x"),
-        new FlowKey(0, 50_000, FlowMatch.ofLabel(2, second.getCurrentPath().labels()[0])));
+        new FlowKey(
+            0, labelPriority + 10_000, FlowMatch.ofLabel(2, second.getCurrentPath().labels()[0])));
     assertEquals(List.of("", "", "FOREIGN_RULE x 0"), faults.get());
   }
 

@@ -19,6 +19,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -159,7 +160,11 @@ class ViewEncodingTest {
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             () -> true);
     server.start();
-    client = NetquorumClient.newBuilder(List.of(createUrl(""))).build().withSingleAttempt();
+    client =
+        NetquorumClient.newBuilder(List.of(createUrl("")))
+            .build()
+            .withSingleAttempt()
+            .withTimeout(Duration.ofSeconds(60));
   }
 
   @AfterEach

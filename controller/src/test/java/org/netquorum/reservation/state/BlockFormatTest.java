@@ -60,6 +60,8 @@ class BlockFormatTest {
       14 8827
       15 06 080310011809
       16 08 0a06080610021864
+      17 0405ac02 01 0102ffffffff0f2000000300 00
+      18 07
       00
       """;
 
@@ -125,6 +127,8 @@ class BlockFormatTest {
     writer.addAdvanceTime(5000);
     writer.addLearnedLimit(TableBookings.encodeLimit(3, TableKind.METERS, 9));
     writer.addSetGates(GateCodec.encodeGates(List.of(new Gate(6, Gate.State.CLOSED, 100))));
+    writer.addSetDemand(DEMAND);
+    writer.addKeepConfirmations(7);
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 6, 2, 0));
     assertEquals(
