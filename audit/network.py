@@ -42,10 +42,16 @@ def list_path_directions(reservation):
     return [(hop["switch"], hop["out_port"]) for hop in reservation["path"][:-1]]
 
 
+def list_reverse_directions(reservation):
+    """Returns the link directions of the reverse path, or none for a one-way reservation."""
+    hops = reservation["path"][:0:-1] if reservation.get("bidirectional") else []
+    return [(hop["switch"], hop["in_port"]) for hop in hops]
+
+
 def sum_bookings(reservations):
     bookings = {}
     for reservation in reservations:
-        for direction in list_path_directions(reservation):
+        for direction in list_path_directions(reservation) + list_reverse_directions(reservation):
             bookings[direction] = bookings.get(direction, 0) + reservation["bandwidth_mbps"]
     return bookings
 

@@ -49,6 +49,12 @@ def trace_reservations(cluster, recorder, generator):
             "the switches forward along the committed path",
             [trace.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in trace.get("hops", [])]],
             ["DELIVERED", [[hop["switch"], hop["out_port"]] for hop in reservation["path"]]], trace)
+        if reservation.get("bidirectional"):
+            reverse = trace.get("reverse", {})
+            recorder.record_expectation(
+                "the reverse direction takes the same links",
+                [reverse.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in reverse.get("hops", [])]],
+                ["DELIVERED", [[hop["switch"], hop["in_port"]] for hop in reversed(reservation["path"])]], trace)
 
 
 def map_concurrently(function, items):

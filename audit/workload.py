@@ -89,8 +89,9 @@ class Workload:
     def create_request(self, generator, bandwidth_mbps):
         source, destination = generator.sample(self.switches, 2)
         # The unique max_delay_us identifies the write that a read returns.
+        number = next(self.counter)
         return {"source": source, "destination": destination, "bandwidth_mbps": bandwidth_mbps,
-                "max_delay_us": self.total_delay_us + next(self.counter)}
+                "max_delay_us": self.total_delay_us + number, "bidirectional": number % 3 == 0}
 
     def change_hot_id(self, generator, url, _session):
         # The ids rotate, which bounds the number of unknown writes that the checker must order.

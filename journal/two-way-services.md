@@ -30,3 +30,11 @@ An edit that changes no rule keeps its confirmations; otherwise a new descriptio
 ## What failed
 
 The first service between two ports of one switch stopped the leader's admission: both directions took the same next binding label of that switch. Every test until then had two switches.
+
+## Under faults
+
+The simulator's checkers know only one-way reservations. Instead of teaching each of them a second direction, `ReservationDirections` mirrors a reply from its public fields alone, so the checkers share no code with the product's `listDirections`.
+Delivery, the stop after a confirmed release, the egress, and the final bookings, rules and meters are then checked per direction. A `DOWN` reservation must drop at both ends, and have no path that fits both ways.
+
+18 seeds passed, with mirrored IPv4 matches, binding labels, Ethernet between two switches and within one; the even ones add priorities and isolated ingresses. The first run failed on 5 of 8 seeds because of the checker: `DisjointMatches` ignored the ports, which had been equal in every earlier workload.
+The seeds declare no table limits, since the oracle of free entries counts one direction.

@@ -12,7 +12,9 @@ import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.Match;
 import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
@@ -32,6 +34,7 @@ import org.netquorum.model.EventQueue;
 final class ClientWorkload {
   private static final int MAX_BANDWIDTH_MBPS = 100;
   private static final int FIRST_EGRESS_PORT = 100;
+  private static final int FIRST_ETHERNET_PORT = 10_000;
   private static final int CALLS_PER_ID = 60;
   private static final int MAX_RETRY_COUNT = 3;
 
@@ -61,6 +64,12 @@ final class ClientWorkload {
 
   /** Reserves take these in turn; without any, they name no priority. */
   List<Integer> priorities = List.of();
+
+  /** Whether three of four reserves are bidirectional. */
+  boolean hasTwoWayReserves;
+
+  /** Whether those with a match may be Ethernet services, which need the full MTU on all links. */
+  boolean hasEthernetServices;
 
   private int idCount;
   private int reserveCount;
@@ -195,7 +204,42 @@ final class ClientWorkload {
             .setInPort(Topologies.ACCESS_PORT);
       }
     }
+    if (hasTwoWayReserves) {
+      drawService(request, tag);
+    }
     return request;
+  }
+
+  /** Every match gets an in_port, so that none overlaps the unique port of a reverse direction. */
+  private void drawService(ReserveRequest.Builder request, int tag) {
+    request.setBidirectional(random.nextInt(4) > 0).setPayload(Payload.IPV4);
+    if (!request.hasMatch()) {
+      return;
+    }
+    Match.Builder match = request.getMatchBuilder().setInPort(Topologies.ACCESS_PORT);
+    if (hasEthernetServices
+        && isOpenVSwitch(request.getSource())
+        && isOpenVSwitch(request.getDestination())
+        && random.nextBoolean()) {
+      request.setPayload(Payload.ETHERNET).setAllowOverlap(false);
+      match
+          .clearIpv4Destination()
+          .setInPort(FIRST_ETHERNET_PORT + tag)
+          .setVlan(random.nextInt(3))
+          .setEgressVlan(random.nextInt(3));
+      if (random.nextInt(4) == 0) {
+        request.setDestination(request.getSource());
+      }
+    }
+  }
+
+  private boolean isOpenVSwitch(String switchId) {
+    DataPlane dataPlane = deployment.getDataPlane();
+    return dataPlane
+        .getSwitch(dataPlane.getSwitchIndex(switchId))
+        .getTables()
+        .model
+        .isOpenVSwitch();
   }
 
   private <Q extends Message, R extends Message> void startWrite(

@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.netquorum.api.Reason;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationState;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.DemandOptions;
@@ -68,6 +70,8 @@ public final class ControllerSimulation {
   private final BookedForwarding bookedForwarding;
   private final Consumer<String> trace;
   private List<Integer> priorities = List.of();
+  private boolean hasTwoWayReserves;
+  private boolean hasFullMtus = true;
   private boolean faultPhase = true;
 
   private ControllerSimulation(long seed, PrintStream traceOutput) {
@@ -108,6 +112,7 @@ public final class ControllerSimulation {
 
   /** Leaves every third link room for one label only, so that paths of both forms occur. */
   private void reduceLinkMtus() {
+    hasFullMtus = false;
     DataPlane dataPlane = deployment.getDataPlane();
     for (int link = 0; link < dataPlane.getLinkCount(); link += 3) {
       dataPlane.getCabling().setMtu(dataPlane.getSourcePort(2 * link), 1504);
@@ -184,6 +189,33 @@ public final class ControllerSimulation {
         .forEach(host -> host.getAssembly().getReservations().addListener(listener));
     simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
     return victimRevisions.size();
+  }
+
+  /**
+   * Mixes one-way and two-way reservations of both payloads, in even seeds also with priorities and
+   * isolated ingresses. Returns the reservations that a reply showed as {@code INSTALLED}.
+   */
+  static List<Reservation> runSeedWithTwoWay(long seed, PrintStream traceOutput) {
+    var simulation = new ControllerSimulation(seed, traceOutput);
+    simulation.hasTwoWayReserves = true;
+    List<FaultInjector.Fault> faultKinds = FaultInjector.drawFaultKinds(simulation.random);
+    if (seed % 2 == 0) {
+      simulation.priorities = List.of(1, 4, 7);
+      faultKinds.add(FaultInjector.Fault.ISOLATED_INGRESS);
+    }
+    List<Reservation> installed = new ArrayList<>();
+    simulation.deployment.addObserver(
+        new DeploymentObserver() {
+          @Override
+          public void onCallCompleted(ClientCall<?, ?> call) {
+            if (call.getResponse() instanceof Reservation reservation
+                && reservation.getState() == ReservationState.INSTALLED) {
+              installed.add(reservation);
+            }
+          }
+        });
+    simulation.runPhases(faultKinds, _ -> true);
+    return installed;
   }
 
   /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
@@ -267,6 +299,8 @@ public final class ControllerSimulation {
     FaultInjector faults = new FaultInjector(deployment, operator, faultKinds, trace);
     ClientWorkload workload = new ClientWorkload(deployment);
     workload.priorities = priorities;
+    workload.hasTwoWayReserves = hasTwoWayReserves;
+    workload.hasEthernetServices = hasFullMtus;
     repeatDuringFaults(random.nextInt(8, 40), workload::startCalls);
     repeatDuringFaults(random.nextInt(150, 1200), faults::injectFault);
     deployment.getEvents().runFor(FAULT_PHASE_MILLIS);

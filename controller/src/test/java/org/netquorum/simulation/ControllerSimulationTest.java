@@ -11,11 +11,14 @@ import java.io.PrintStream;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Reservation;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -69,6 +72,22 @@ class ControllerSimulationTest {
               () -> ControllerSimulation.runSeedWithPriorities(seed, null), "seed " + seed);
     }
     assertTrue(victimCount >= 4, "only " + victimCount + " reservations were preempted");
+  }
+
+  @Test
+  void twoWayReservationsUnderFaultsBreakNoPromise() {
+    Set<String> installedKinds = new TreeSet<>();
+    for (long seed : new long[] {1, 2, 3, 4, 17, 18}) {
+      assertDoesNotThrow(() -> ControllerSimulation.runSeedWithTwoWay(seed, null), "seed " + seed)
+          .stream()
+          .filter(Reservation::getBidirectional)
+          .map(reservation ->
+              reservation.getPathCount() == 1
+                  ? "local"
+                  : reservation.hasMatch() ? reservation.getPayload().name() : "label")
+          .forEach(installedKinds::add);
+    }
+    assertEquals(Set.of("ETHERNET", "IPV4", "label", "local"), installedKinds);
   }
 
   @Test

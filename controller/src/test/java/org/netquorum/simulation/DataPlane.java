@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.Match;
 import org.netquorum.api.Node;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.Topology;
 import org.netquorum.southbound.SwitchTables;
@@ -247,20 +248,39 @@ public final class DataPlane {
   }
 
   public static FlowMatch getIngressMatch(Reservation reservation) {
+    if (reservation.getPayload() == Payload.ETHERNET) {
+      return FlowMatch.ofEthernet(
+          reservation.getMatch().getInPort(), reservation.getMatch().getVlan());
+    }
     return reservation.hasMatch()
         ? convertMatch(reservation.getMatch())
         : FlowMatch.ofLabel(0, reservation.getBindingLabel());
   }
 
-  /** Converts a match that has a destination prefix and no source prefix. */
+  /** Converts an IPv4 match. */
   public static FlowMatch convertMatch(Match match) {
-    String[] prefix = match.getIpv4Destination().split("/", 2);
-    int address = ByteBuffer.wrap(Inet4Address.ofLiteral(prefix[0]).getAddress()).getInt();
+    Prefix source = Prefix.parse(match.getIpv4Source());
+    Prefix destination = Prefix.parse(match.getIpv4Destination());
     return new FlowMatch(
-        match.getInPort(), 0, match.getVlan(), 0, 0, address, Integer.parseInt(prefix[1]));
+        match.getInPort(),
+        0,
+        match.getVlan(),
+        source.address(),
+        source.length(),
+        destination.address(),
+        destination.length());
   }
 
-  /** Converts the match of a reservation that has no source prefix. */
+  private record Prefix(int address, int length) {
+    static Prefix parse(String text) {
+      String[] parts = (text.isEmpty() ? "0.0.0.0/0" : text).split("/", 2);
+      return new Prefix(
+          ByteBuffer.wrap(Inet4Address.ofLiteral(parts[0]).getAddress()).getInt(),
+          Integer.parseInt(parts[1]));
+    }
+  }
+
+  /** Converts the match of a reservation. That of an Ethernet service selects its IPv4 frames. */
   static org.netquorum.switchmodel.FlowMatch convertToModel(FlowMatch match) {
     var converted =
         org.netquorum.switchmodel.FlowMatch.ANY
@@ -273,6 +293,8 @@ public final class DataPlane {
             .withField(Field.MPLS_LABEL, match.label())
         : converted
             .withField(Field.ETHER_TYPE, OpenFlow.ETHER_TYPE_IPV4)
+            .withField(
+                Field.IPV4_SOURCE, match.sourceAddress(), -1L << (32 - match.sourcePrefixLength()))
             .withField(
                 Field.IPV4_DESTINATION,
                 match.destinationAddress(),

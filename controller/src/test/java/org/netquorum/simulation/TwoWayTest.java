@@ -3,6 +3,7 @@ package org.netquorum.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.simulation.ReservationDirections.listDirections;
 
 import java.util.List;
 import java.util.Map;
@@ -39,16 +40,6 @@ class TwoWayTest extends ThreeRouteFixture {
                 .setVlan(vlan)
                 .setEgressPort(11)
                 .setEgressVlan(egressVlan));
-  }
-
-  private static List<Reservation> listDirections(Reservation labeled) {
-    return List.of(
-        labeled,
-        labeled.toBuilder()
-            .setSource(labeled.getDestination())
-            .setDestination(labeled.getSource())
-            .setBindingLabel(labeled.getReverseBindingLabel())
-            .build());
   }
 
   private long countDeliveringDirections(Reservation labeled) {

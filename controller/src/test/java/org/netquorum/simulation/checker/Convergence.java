@@ -1,5 +1,7 @@
 package org.netquorum.simulation.checker;
 
+import static org.netquorum.simulation.ReservationDirections.listDirections;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -159,14 +161,13 @@ public final class Convergence {
   }
 
   private Optional<String> findReservationProblem() {
-    List<Reservation> reservations = listReservations();
-    checkedReservations = reservations;
+    checkedReservations = listReservations();
     Map<Integer, LinkBooking> bookings = operator.readBookings();
     FreeEntries entries = new FreeEntries(deployment, operator);
     long[] reservedMbps = new long[2 * dataPlane.getLinkCount()];
     Set<PacketTrace.RuleLocation> usedRules = new HashSet<>();
     int expectedMeterCount = 0;
-    for (Reservation reservation : reservations) {
+    for (Reservation reservation : listCheckedDirections()) {
       PacketTrace trace = dataPlane.tracePacket(reservation);
       if (!isSettled(reservation, trace, bookings, entries)) {
         return Optional.of("the packets of " + reservation + " take " + trace);
@@ -176,7 +177,7 @@ public final class Convergence {
           .forEach(direction -> reservedMbps[direction] += reservation.getBandwidthMbps());
       usedRules.addAll(trace.pathRules());
       findKeptEgressRules(reservation).forEach(usedRules::add);
-      expectedMeterCount += trace.directions().isEmpty() ? 0 : 1;
+      expectedMeterCount += reservation.getState() == ReservationState.DOWN ? 0 : 1;
     }
     for (int direction = 0; direction < reservedMbps.length; direction++) {
       LinkBooking booking = bookings.get(direction);
@@ -227,8 +228,19 @@ public final class Convergence {
     return rule.instructions().stream().anyMatch(Instruction.GotoTable.class::isInstance);
   }
 
+  private List<Reservation> listCheckedDirections() {
+    return checkedReservations.stream().flatMap(each -> listDirections(each).stream()).toList();
+  }
+
+  private boolean hasBandwidth(
+      Reservation reservation, int direction, Map<Integer, LinkBooking> bookings) {
+    return ExactAdmission.getFreeMbps(bookings.get(direction))
+            + sumPreemptibleMbps(reservation, direction)
+        >= reservation.getBandwidthMbps();
+  }
+
   private long sumPreemptibleMbps(Reservation winner, int direction) {
-    return checkedReservations.stream()
+    return listCheckedDirections().stream()
         .filter(other -> other.getPriority() > winner.getPriority())
         .filter(other -> dataPlane.getDirections(other).contains(direction))
         .mapToLong(Reservation::getBandwidthMbps)
@@ -246,9 +258,9 @@ public final class Convergence {
                   reservation.getSource(),
                   reservation.getDestination(),
                   direction ->
-                      ExactAdmission.getFreeMbps(bookings.get(direction))
-                                  + sumPreemptibleMbps(reservation, direction)
-                              >= reservation.getBandwidthMbps()
+                      hasBandwidth(reservation, direction, bookings)
+                          && (!reservation.getBidirectional()
+                              || hasBandwidth(reservation, direction ^ 1, bookings))
                           && entries.canEnter(
                               direction, reservation.getDestination(), /* isMove= */ true))
               > reservation.getMaxDelayUs();

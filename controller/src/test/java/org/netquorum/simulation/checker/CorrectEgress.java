@@ -1,9 +1,12 @@
 package org.netquorum.simulation.checker;
 
+import static org.netquorum.simulation.ReservationDirections.listDirections;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.netquorum.api.Reservation;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.simulation.ClientCall;
@@ -25,7 +28,7 @@ public final class CorrectEgress implements DeploymentObserver {
 
   private final DataPlane dataPlane;
   private final Set<Flow> requestedFlows = new HashSet<>();
-  private final Map<Long, Flow> flowsByCookie = new HashMap<>();
+  private final Map<Map.Entry<Long, Boolean>, Flow> flowsByCookie = new HashMap<>();
 
   public CorrectEgress(DataPlane dataPlane) {
     this.dataPlane = dataPlane;
@@ -34,12 +37,15 @@ public final class CorrectEgress implements DeploymentObserver {
   @Override
   public void onCallStarted(ClientCall<?, ?> call) {
     if (call.getRequest() instanceof ReserveRequest request) {
-      requestedFlows.add(
-          new Flow(
-              dataPlane.getSwitchIndex(request.getSource()),
-              request.hasMatch() ? DataPlane.convertMatch(request.getMatch()) : null,
-              dataPlane.getSwitchIndex(request.getDestination()),
-              request.hasMatch() ? request.getMatch().getEgressPort() : FlowRule.LOCAL_PORT));
+      for (Reservation direction : listDirections(request)) {
+        Flow flow =
+            new Flow(
+                dataPlane.getSwitchIndex(direction.getSource()),
+                direction.hasMatch() ? DataPlane.getIngressMatch(direction) : null,
+                dataPlane.getSwitchIndex(direction.getDestination()),
+                DataPlane.getEgressPort(direction));
+        requestedFlows.add(flow);
+      }
     }
   }
 
@@ -71,7 +77,18 @@ public final class CorrectEgress implements DeploymentObserver {
             rule.match().isMpls() ? null : rule.match(),
             trace.lastSwitch(),
             trace.egressPort());
+    // Both directions of a reservation have its cookie.
+    boolean isAscending =
+        (flow.source() == flow.destination()
+            ? rule.match().inPort() < flow.egressPort()
+            : flow.source() < flow.destination());
+    Flow opposite = flowsByCookie.get(Map.entry(rule.createdRevision(), !isAscending));
     return requestedFlows.contains(flow)
-        && flowsByCookie.computeIfAbsent(rule.createdRevision(), _ -> flow).equals(flow);
+        && flowsByCookie
+            .computeIfAbsent(Map.entry(rule.createdRevision(), isAscending), _ -> flow)
+            .equals(flow)
+        && (opposite == null
+            || (opposite.source() == flow.destination()
+                && opposite.destination() == flow.source()));
   }
 }

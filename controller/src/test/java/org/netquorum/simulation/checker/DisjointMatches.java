@@ -62,11 +62,12 @@ public final class DisjointMatches implements DeploymentObserver {
     }
   }
 
-  /** The matches of a workload differ only in their destination prefixes. */
+  /** The matches of a workload differ only in their ports and destination prefixes. */
   private static boolean haveOverlap(Match firstMatch, Match secondMatch) {
     FlowMatch first = DataPlane.convertMatch(firstMatch);
     FlowMatch second = DataPlane.convertMatch(secondMatch);
-    return Integer.numberOfLeadingZeros(first.destinationAddress() ^ second.destinationAddress())
-        >= Math.min(first.destinationPrefixLength(), second.destinationPrefixLength());
+    return (first.inPort() == second.inPort() || first.inPort() == 0 || second.inPort() == 0)
+        && Integer.numberOfLeadingZeros(first.destinationAddress() ^ second.destinationAddress())
+            >= Math.min(first.destinationPrefixLength(), second.destinationPrefixLength());
   }
 }

@@ -1,7 +1,10 @@
 package org.netquorum.simulation.checker;
 
+import static org.netquorum.simulation.ReservationDirections.listDirections;
+
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,17 +52,23 @@ public final class InstalledDelivery implements DeploymentObserver {
   private final LongSupplier nanoClock;
   private final Set<Route> deliveredRoutes = new HashSet<>();
 
-  /** By {@code max_delay_us}, which identifies the body of a reserve. */
-  private final Map<Long, InstalledReservation> installed = new TreeMap<>();
+  /** One direction of the body of a reserve, which its {@code max_delay_us} identifies. */
+  private record DirectionKey(long maxDelayMicros, String source, int inPort) {
+    DirectionKey(Reservation direction) {
+      this(direction.getMaxDelayUs(), direction.getSource(), direction.getMatch().getInPort());
+    }
+  }
+
+  private final Map<DirectionKey, InstalledReservation> installed = new LinkedHashMap<>();
 
   /** By {@code max_delay_us}: the bodies whose release is confirmed. */
   private final Map<Long, Reservation> stopped = new TreeMap<>();
 
-  /** By {@code max_delay_us}: the bodies whose packets were not delivered at the last check. */
-  private final Set<Long> interrupted = new HashSet<>();
+  /** The directions whose packets were not delivered at the last check. */
+  private final Set<DirectionKey> interrupted = new HashSet<>();
 
-  /** By {@code max_delay_us}: when delivery last resumed. An earlier refusal permits no drop. */
-  private final Map<Long, Long> resumptionNanos = new HashMap<>();
+  /** When delivery last resumed. An earlier refusal permits no drop. */
+  private final Map<DirectionKey, Long> resumptionNanos = new HashMap<>();
 
   /** Of all reserves so far. Only a reservation of a lower priority may be preempted. */
   private int highestPriority = DemandOptions.LOWEST_PRIORITY;
@@ -92,7 +101,7 @@ public final class InstalledDelivery implements DeploymentObserver {
   public void onCallCompleted(ClientCall<?, ?> call) {
     for (Reservation reservation : ReservationHistory.listReturnedReservations(call)) {
       if (reservation.getState() == ReservationState.INSTALLED) {
-        checkInstalledReply(call, reservation);
+        listDirections(reservation).forEach(direction -> checkInstalledReply(call, direction));
       }
     }
     if (call.getResponse() instanceof ReleaseResponse release && release.getConfirmed()) {
@@ -172,7 +181,7 @@ public final class InstalledDelivery implements DeploymentObserver {
                     && write.getEndTimestamp() > firstReserve.getStartTimestamp());
     if (!mayBeReleased) {
       InstalledReservation entry = new InstalledReservation(reservation, firstReserve);
-      installed.put(reservation.getMaxDelayUs(), entry);
+      installed.put(new DirectionKey(reservation), entry);
       checkDelivery(entry);
     }
   }
@@ -181,11 +190,11 @@ public final class InstalledDelivery implements DeploymentObserver {
     Reservation reservation = entry.reservation();
     PacketTrace trace = dataPlane.tracePacket(reservation);
     boolean isDelivered = dataPlane.isDelivered(reservation, trace);
-    long bodyKey = reservation.getMaxDelayUs();
+    var key = new DirectionKey(reservation);
     if (!isDelivered) {
-      interrupted.add(bodyKey);
-    } else if (interrupted.remove(bodyKey)) {
-      resumptionNanos.put(bodyKey, nanoClock.getAsLong());
+      interrupted.add(key);
+    } else if (interrupted.remove(key)) {
+      resumptionNanos.put(key, nanoClock.getAsLong());
     }
     InvariantViolation.check(
         isDelivered
@@ -204,8 +213,7 @@ public final class InstalledDelivery implements DeploymentObserver {
                     .getSwitch(dataPlane.getSwitchIndex(reservation.getSource()))
                     .hasRefusedNarrowerMatchSince(
                         DataPlane.getIngressMatch(reservation),
-                        resumptionNanos.getOrDefault(
-                            bodyKey, entry.firstReserve().getStartNanos()))),
+                        resumptionNanos.getOrDefault(key, entry.firstReserve().getStartNanos()))),
         this,
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
@@ -257,6 +265,10 @@ public final class InstalledDelivery implements DeploymentObserver {
   }
 
   private void checkStopped(Reservation reservation) {
+    listDirections(reservation).forEach(this::checkDirectionStopped);
+  }
+
+  private void checkDirectionStopped(Reservation reservation) {
     PacketTrace trace = dataPlane.tracePacket(reservation);
     InvariantViolation.check(
         !dataPlane.isDelivered(reservation, trace),
