@@ -58,3 +58,9 @@ That scenario once had a `NO_PATH`. It fails 20 switches for 0.5 s each, and a r
 
 Ownership was once still uneven 30 minutes after the last fault. That run is not available, but one mechanism does it: each time a switch lost all its connections, and another controller's returned first,
 the owner was blamed for a loss, and its backoff for that switch doubled, up to a day. An interim owner was blamed too. A loss now counts only if another controller kept its connection.
+
+## A seed that the last append shifted
+
+The append with which a leader resigns changed the random draws, and seed 417 of the consensus simulator then failed `Liveness`. All hosts had rebooted during a change of members, two logs held the joint configuration,
+and the joining controller, without which the new members have no majority, had lost its disk. The status asked for `accept-disks`, as documented. `Liveness` supplies that operator only if all undamaged logs hold the change, and
+counts no joining controller. The checker was left as it is (TEST-172). A later change shifted the draws again, so the seed passes now without the gap being closed.
