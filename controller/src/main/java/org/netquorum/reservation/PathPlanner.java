@@ -76,6 +76,15 @@ public final class PathPlanner {
     return switchStates;
   }
 
+  /** Returns a planner with its own {@link CutCache}, which one thread at a time may use. */
+  public PathPlanner withCutCache() {
+    CutCache cuts = new CutCache();
+    return new PathPlanner(
+        inventory -> cuts.wrapFinder(pathFinders.apply(inventory), inventory),
+        linkStates,
+        switchStates);
+  }
+
   /** Returns a planner that treats the directed links that {@code isFailed} selects as down. */
   public PathPlanner assumeFailure(IntPredicate isFailed) {
     return new PathPlanner(pathFinders, new ChangedLinkStates(linkStates, isFailed), switchStates);

@@ -231,6 +231,36 @@ class PreemptionTest {
     assertEquals(Phase.DOWN, getRecord("bulk").phase());
   }
 
+  /** Each slot is in the share of another controller, and that of "gold" is late. */
+  @Test
+  void lowerPriorityWaitsForAHigherOneInAnotherShare() {
+    failLinkWithDelayedGold();
+    cluster.advanceMillis(100);
+    assertArrayEquals(new int[] {0}, getRecord("bulk").getCurrentPath().links());
+
+    cluster.replicas.get(1).withholdsProposals = false;
+    cluster.withheldProposals.forEach(cluster::commit);
+    cluster.advanceMillis(10);
+    assertArrayEquals(new int[] {2}, getRecord("gold").getCurrentPath().links());
+    assertArrayEquals(new int[] {2}, getRecord("bulk").getCurrentPath().links());
+  }
+
+  @Test
+  void higherPriorityWithoutProgressDelaysALowerOneOnlyBriefly() {
+    failLinkWithDelayedGold();
+    cluster.advanceMillis(400);
+    assertArrayEquals(new int[] {2}, getRecord("bulk").getCurrentPath().links());
+  }
+
+  private void failLinkWithDelayedGold() {
+    cluster = new ScriptedCluster("a b 200 10", "a b 200 500");
+    reservePath("bulk", "ab", 100, 7);
+    reservePath("gold", "ab", 100, 0);
+    cluster.advanceMillis(1000);
+    cluster.replicas.get(1).withholdsProposals = true;
+    cluster.setLinkState(0, LinkState.DOWN);
+  }
+
   @Test
   void downReservationPreemptsOnceAPathExists() {
     cluster = new ScriptedCluster("a m 100 10", "m b 100 10");

@@ -57,6 +57,11 @@ public final class FailureScanner implements ReservationTable.Listener {
   public interface Sink {
     void addAffected(ReservationRecord record);
 
+    /**
+     * Receives the slot of a record on a failed link, in any share, when it becomes a candidate.
+     */
+    void onCandidateAdded(int slot);
+
     /** Returns whether the record waits for a search, so that a scan need not decode it. */
     boolean isQueued(int slot);
 
@@ -258,9 +263,16 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   /** Adds the records on both directions of {@code link}. */
   private void addCandidates(int link) {
-    state.getIndex().forEachOnLink(link, candidates::set);
-    state.getIndex().forEachOnLink(link ^ 1, candidates::set);
+    state.getIndex().forEachOnLink(link, this::addCandidate);
+    state.getIndex().forEachOnLink(link ^ 1, this::addCandidate);
     needsScan = true;
+  }
+
+  private void addCandidate(int slot) {
+    if (!candidates.get(slot)) {
+      candidates.set(slot);
+      sink.onCandidateAdded(slot);
+    }
   }
 
   private void removeCandidate(int slot) {

@@ -44,6 +44,11 @@ final class FairSlotQueue {
     return slot;
   }
 
+  /** Requires that the queue is not empty. */
+  int getHighestPriority() {
+    return groupsByPriority.firstKey();
+  }
+
   boolean containsSlot(int slot) {
     return queuedSlots.get(slot);
   }

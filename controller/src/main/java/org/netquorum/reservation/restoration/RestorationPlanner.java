@@ -69,7 +69,7 @@ final class RestorationPlanner {
 
   RestorationPlanner(Scheduler scheduler, PathPlanner planner) {
     this.scheduler = scheduler;
-    this.planner = planner;
+    this.planner = planner.withCutCache();
     contentionExpiryNanos = scheduler.getNanos();
   }
 

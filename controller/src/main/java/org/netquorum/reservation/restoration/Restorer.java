@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.FlowCacheLag;
@@ -98,6 +99,7 @@ public final class Restorer
   private final BitSet expiredSlots = new BitSet();
 
   private final RestorationWaits waits = new RestorationWaits();
+  private final PriorityBarrier barrier;
 
   public Restorer(
       ReservationLog log,
@@ -119,6 +121,7 @@ public final class Restorer
     this.counters = counters;
     this.stateLimit = stateLimit;
     this.flowCacheLag = flowCacheLag;
+    barrier = new PriorityBarrier(this::awaitsRestoration, scheduler::getNanos);
     reoptimizer = new Reoptimizer(state, pathHealth, stateLimit::isNearlyFull);
     brokenRecords =
         new PlanningQueue(
@@ -169,6 +172,33 @@ public final class Restorer
               record.slot());
       requestBatches();
     }
+  }
+
+  /** Reads no record while all have the same priority. */
+  @Override
+  public void onCandidateAdded(int slot) {
+    LinkBookings bookings = state.getBookings();
+    int highestPriority = 0;
+    int lowestPriority = DemandOptions.LOWEST_PRIORITY;
+    while (lowestPriority > 0 && !bookings.isPriorityInUse(lowestPriority)) {
+      lowestPriority--;
+    }
+    while (highestPriority < lowestPriority && !bookings.isPriorityInUse(highestPriority)) {
+      highestPriority++;
+    }
+    EncodedRecord record =
+        highestPriority < lowestPriority ? state.getState().viewRecord(slot) : null;
+    if (record != null && record.getPriority() < lowestPriority) {
+      barrier.addSlot(slot, record.getPriority());
+    }
+  }
+
+  /** A record that may wait for a flapping link must delay no other. */
+  private boolean awaitsRestoration(int slot) {
+    ReservationRecord record = state.getRecord(slot);
+    return record != null
+        && pathHealth.selectAction(record).kind() == Kind.RESTORE
+        && !pathHealth.isBrokenOnlyByDampedLinks(record);
   }
 
   /** The log shows the loss of a rule only for the current path, which is renewed. */
@@ -253,7 +283,7 @@ public final class Restorer
     }
 
     void requestBatch() {
-      if (!isPlanning && hasSlots() && window.getFreeCount(scheduler.getNanos()) > 0) {
+      if (!isPlanning && hasAdmittedSlots() && window.getFreeCount(scheduler.getNanos()) > 0) {
         isPlanning = true;
         scheduler.execute(this::submitBatch);
       }
@@ -263,9 +293,15 @@ public final class Restorer
       return !slots.isEmpty() || !unplannedSlots.isEmpty();
     }
 
+    private boolean hasAdmittedSlots() {
+      return !unplannedSlots.isEmpty()
+          || (!slots.isEmpty()
+              && (isRetry || slots.getHighestPriority() <= barrier.findLowestAdmittedPriority()));
+    }
+
     private void submitBatch() {
       int limit = Math.min(BATCH_SIZE, window.getFreeCount(scheduler.getNanos()));
-      while (hasSlots() && records.size() < limit) {
+      while (records.size() < limit && hasAdmittedSlots()) {
         int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
         ReservationRecord record = state.getRecord(slot);
         if (record != null
@@ -491,6 +527,10 @@ public final class Restorer
   @Override
   public void onRecordChanged(RecordChange change) {
     EncodedRecord after = change.getAfter();
+    if (barrier.containsSlot(change.getSlot()) && !awaitsRestoration(change.getSlot())) {
+      barrier.removeSlot(change.getSlot());
+      requestBatches();
+    }
     if (expiredSlots.get(change.getSlot()) && (after == null || after.isConfirmed())) {
       expiredSlots.clear(change.getSlot());
       long nowNanos = scheduler.getNanos();
