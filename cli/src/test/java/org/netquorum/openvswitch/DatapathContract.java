@@ -65,7 +65,7 @@ abstract class DatapathContract {
   private static final Match H4_TO_H3 = TO_H3.toBuilder().setInPort(H4_PORT).build();
 
   /** 0.85 Mbit/s, which conforms to a reservation of 1 Mbit/s. */
-  private static final int CONFORMING_FRAMES_PER_SECOND = 70;
+  static final int CONFORMING_FRAMES_PER_SECOND = 70;
 
   /** 9.7 Mbit/s, more than twice the speed of the short path. */
   private static final int EXCESSIVE_FRAMES_PER_SECOND = 800;
@@ -84,8 +84,8 @@ abstract class DatapathContract {
   DiamondNetwork network;
   NetquorumClient client;
 
-  private final Datapath datapath;
-  private final List<Runnable> repairs = new ArrayList<>();
+  final Datapath datapath;
+  final List<Runnable> repairs = new ArrayList<>();
 
   DatapathContract(Datapath datapath) {
     this.datapath = datapath;
@@ -154,6 +154,7 @@ abstract class DatapathContract {
     for (URI url : apiUrls) {
       NetquorumClient target = client.withController(url);
       waitUntilHealthy(target);
+      waitUntilVerifiedMtu(1526);
       // A link that was down is damped for a while, during which paths avoid it.
       waitUntil(() -> findPreferredPath(target), SHORT_PATH::equals);
     }
@@ -544,6 +545,7 @@ abstract class DatapathContract {
 
   @Test
   void upgradeAndMoveOfSharedTablesLoseNoFrameAndNoForeignRule() throws Exception {
+    leaveRoomForOneLabel();
     reservePath("reserved", 1, VLAN_7_TO_H2);
     Map<FrameStream, String> hostsByStream = new HashMap<>();
     runWhileControllersArePaused(() -> {
@@ -618,6 +620,7 @@ abstract class DatapathContract {
 
   @Test
   void tablesOfTheFirstReleaseAreConvertedWithoutLosingOrMisdeliveringAFrame() throws Exception {
+    leaveRoomForOneLabel();
     setOverlapSupport(true);
     reservePath("wide", 1, TO_H3);
     reservePath("narrow", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
@@ -636,6 +639,32 @@ abstract class DatapathContract {
     waitUntilSent(stream, 50);
     stopAndAssertDelivered("h2", stream);
     assertDelivered("h2", createFrame(VLAN_7));
+  }
+
+  /** Lowers an MTU of the short path to that of release 0.1.0, so its paths get per-hop rules. */
+  void leaveRoomForOneLabel() throws Exception {
+    setMtuOfShortPath(1504);
+    repairs.add(() -> setMtuOfShortPath(1530));
+    waitUntilVerifiedMtu(0);
+    waitUntil(() -> findPreferredPath(client), SHORT_PATH::equals);
+  }
+
+  /** A loss of the carrier makes both ends probe the link again. */
+  private void setMtuOfShortPath(int mtuBytes) {
+    testbed.runScript("s2", "ip link set s2-2 down; ovs-vsctl set interface s2-2 mtu_request=" + mtuBytes);
+    testbed.runScript("s4", "ovs-vsctl set interface s4-1 mtu_request=" + mtuBytes);
+    testbed.runScript("s2", "ip link set s2-2 up");
+  }
+
+  /** Waits until each controller has {@code expectedBytes} as the least MTU of verified links. */
+  private void waitUntilVerifiedMtu(int expectedBytes) throws Exception {
+    for (URI url : apiUrls) {
+      waitUntil(
+          () -> client.withController(url).getTopology(ViewRequest.getDefaultInstance()).getLinksList(),
+          links ->
+              links.stream().allMatch(link -> link.getVerification() == LinkStatus.Verification.VERIFIED)
+                  && links.stream().mapToInt(LinkStatus::getVerifiedMtu).min().orElseThrow() == expectedBytes);
+    }
   }
 
   private void runWhileControllersArePaused(Executable action) throws Exception {
@@ -713,7 +742,7 @@ abstract class DatapathContract {
   }
 
   /** Asserts that only {@code host} has received the stream, completely and unchanged. */
-  private static void stopAndAssertDelivered(String host, FrameStream stream) throws Exception {
+  static void stopAndAssertDelivered(String host, FrameStream stream) throws Exception {
     stream.stop();
     int sentCount = stream.countFrames().sentCount();
     FrameCounts expected = new FrameCounts(sentCount, Map.of(host, sentCount), 0);
@@ -721,7 +750,7 @@ abstract class DatapathContract {
         () -> waitUntil(stream::countFrames, expected::equals), stream::describeLoss);
   }
 
-  private void assertDropped(byte[] frame) throws Exception {
+  void assertDropped(byte[] frame) throws Exception {
     try (FrameStream stream = startConformingStream(frame)) {
       waitUntilSent(stream, 30);
       assertEquals(Map.of(), stream.countFrames().receivedCounts());
@@ -741,16 +770,16 @@ abstract class DatapathContract {
         receivedBits + " bits received, " + allowedBits + " allowed");
   }
 
-  private FrameStream startConformingStream(byte[] frame) {
+  FrameStream startConformingStream(byte[] frame) {
     return testbed.startStream("h1", frame, CONFORMING_FRAMES_PER_SECOND);
   }
 
-  private static void waitUntilSent(FrameStream stream, int additionalCount) throws Exception {
+  static void waitUntilSent(FrameStream stream, int additionalCount) throws Exception {
     int expectedCount = stream.countFrames().sentCount() + additionalCount;
     waitUntil(stream::countFrames, counts -> counts.sentCount() >= expectedCount);
   }
 
-  private void waitUntilInstalled(String id, List<String> expectedPath) throws Exception {
+  void waitUntilInstalled(String id, List<String> expectedPath) throws Exception {
     waitUntil(
         () -> getReservation(client, id),
         reservation ->
@@ -803,30 +832,30 @@ abstract class DatapathContract {
     }
   }
 
-  private List<ReservationFault.Reason> listFaults(String id) {
+  List<ReservationFault.Reason> listFaults(String id) {
     return getReservation(client, id).getFaultsList().stream()
         .map(ReservationFault::getReason)
         .toList();
   }
 
-  private void undoChanges() {
+  void undoChanges() {
     while (!repairs.isEmpty()) {
       repairs.removeLast().run();
     }
   }
 
-  private Reservation resizeReservation(String id, long bandwidthMbps) {
+  Reservation resizeReservation(String id, long bandwidthMbps) {
     return client.resize(
         ResizeRequest.newBuilder().setId(id).setBandwidthMbps(bandwidthMbps).build());
   }
 
-  private static List<String> findPreferredPath(NetquorumClient target) {
+  static List<String> findPreferredPath(NetquorumClient target) {
     Reservation probe = target.reserve(createRequest("probe", 1).build());
     releaseReservation(target, "probe");
     return listSwitches(probe);
   }
 
-  private static List<String> listSwitches(Reservation reservation) {
+  static List<String> listSwitches(Reservation reservation) {
     return reservation.getPathList().stream().map(Hop::getSwitch).toList();
   }
 }

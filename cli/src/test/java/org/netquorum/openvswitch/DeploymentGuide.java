@@ -48,7 +48,11 @@ final class DeploymentGuide {
   String getHostScript(Datapath datapath, String peerAddress, String peerMac) {
     return "interface=eth0 peer_address=%s peer_mac=%s\n".formatted(peerAddress, peerMac)
         + getBlock("sh", "the host at each end")
-        + (datapath == Datapath.USERSPACE ? getBlock("sh", "each virtual host") : "");
+        + (datapath == Datapath.USERSPACE ? getVirtualDeviceScript() : "");
+  }
+
+  String getVirtualDeviceScript() {
+    return "interface=eth0\n" + getBlock("sh", "each virtual host");
   }
 
   private static String formatPortVariables(String bridge, int port) {

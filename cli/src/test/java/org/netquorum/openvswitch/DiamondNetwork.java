@@ -29,6 +29,7 @@ final class DiamondNetwork {
   static final String SENTINEL_MATCH = "metadata=0x4e51";
   static final String H1_ADDRESS = "198.51.100.1";
   static final String H2_ADDRESS = "198.51.100.2";
+  static final String H3_ADDRESS = "198.51.100.3";
   static final String H1_MAC = "02:00:00:00:00:01";
   static final String H2_MAC = "02:00:00:00:00:02";
 
@@ -57,10 +58,14 @@ final class DiamondNetwork {
     topology.getLinksList().forEach(this::addLink);
     addHost("h1", H1_ADDRESS, H1_MAC, "s1", H1_PORT);
     addHost("h2", H2_ADDRESS, H2_MAC, "s4", H2_PORT);
-    addHost("h3", "198.51.100.3", "02:00:00:00:00:03", "s4", H3_PORT);
+    addHost("h3", H3_ADDRESS, "02:00:00:00:00:03", "s4", H3_PORT);
     addHost("h4", "198.51.100.4", "02:00:00:00:00:04", "s1", H4_PORT);
     testbed.runScript("h1", guide.getHostScript(datapath, H2_ADDRESS, H2_MAC));
     testbed.runScript("h2", guide.getHostScript(datapath, H1_ADDRESS, H1_MAC));
+    // These two have no neighbor entries, and on the kernel datapath no set-up at all.
+    if (datapath == Datapath.USERSPACE) {
+      List.of("h3", "h4").forEach(host -> testbed.runScript(host, guide.getVirtualDeviceScript()));
+    }
   }
 
   static Topology createTopology() {
@@ -90,10 +95,16 @@ final class DiamondNetwork {
   void addBridge(String switchId, String bridge, long dpid) {
     testbed.runScript(
         switchId,
-        "ovs-vsctl add-br %s -- set bridge %1$s datapath_type=%s\n".formatted(bridge, datapath.type)
-            + guide
-                .getSwitchScript(bridge, dpid)
-                .replaceFirst("ssl:.*", String.join(" ", controllerTargets.get(switchId))));
+        "ovs-vsctl add-br %s -- set bridge %1$s datapath_type=%s".formatted(bridge, datapath.type));
+    connectBridge(switchId, bridge, dpid);
+  }
+
+  void connectBridge(String switchId, String bridge, long dpid) {
+    testbed.runScript(
+        switchId,
+        guide
+            .getSwitchScript(bridge, dpid)
+            .replaceFirst("ssl:.*", String.join(" ", controllerTargets.get(switchId))));
   }
 
   /** Returns the output lines of {@code ovs-ofctl}. */

@@ -23,12 +23,18 @@ final class Frames {
     return encodeFrame(String.join("", tags) + "0800");
   }
 
-  static byte[] createLabeledFrame(int label) {
-    int bottomOfStackAndTtl = 0x140;
-    return encodeFrame("8847%08x".formatted(label << 12 | bottomOfStackAndTtl));
+  /** {@code labels} starts with the top of the stack. */
+  static byte[] createLabeledFrame(int... labels) {
+    StringBuilder headers = new StringBuilder("8847");
+    for (int index = 0; index < labels.length; index++) {
+      int bottomOfStackAndTtl = index == labels.length - 1 ? 0x140 : 0x40;
+      headers.append("%08x".formatted(labels[index] << 12 | bottomOfStackAndTtl));
+    }
+    return encodeFrame(headers.toString());
   }
 
-  private static byte[] encodeFrame(String headersHex) {
+  /** Returns a full-size frame whose tags and Ethernet type are {@code headersHex}. */
+  static byte[] encodeFrame(String headersHex) {
     String addressesHex = (DiamondNetwork.H2_MAC + DiamondNetwork.H1_MAC).replace(":", "");
     byte[] headers = HexFormat.of().parseHex(addressesHex + headersHex);
     return ByteBuffer.allocate(headers.length + PACKET_BYTES)

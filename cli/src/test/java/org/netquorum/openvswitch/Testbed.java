@@ -104,8 +104,20 @@ final class Testbed implements AutoCloseable {
   }
 
   FrameStream startStream(String host, byte[] frame, int framesPerSecond) {
+    return startStream(host, frame, frame, framesPerSecond);
+  }
+
+  /** A received frame counts as modified unless it equals {@code expectedFrame}. */
+  FrameStream startStream(String host, byte[] frame, byte[] expectedFrame, int framesPerSecond) {
+    HexFormat hex = HexFormat.of();
     return new FrameStream(
-        callMethod("start_stream", host, HexFormat.of().formatHex(frame), framesPerSecond).asInt());
+        callMethod(
+                "start_stream",
+                host,
+                hex.formatHex(frame),
+                hex.formatHex(expectedFrame),
+                framesPerSecond)
+            .asInt());
   }
 
   /** Sends {@code flowCount} short UDP frames that differ in their source port. */

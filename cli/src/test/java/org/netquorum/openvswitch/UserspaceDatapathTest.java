@@ -28,7 +28,7 @@ import org.netquorum.model.Member;
 import org.netquorum.openvswitch.Testbed.FrameStream;
 
 /** Runs the contract on the userspace datapath, and the tests that do not depend on a datapath. */
-class UserspaceDatapathTest extends DatapathContract {
+class UserspaceDatapathTest extends ServiceContract {
   @AutoClose private final OpenFlowRelay relay = new OpenFlowRelay();
 
   UserspaceDatapathTest() {

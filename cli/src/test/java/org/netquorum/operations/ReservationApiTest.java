@@ -48,6 +48,8 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.wire.Trace;
+import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.local.FaultInjector.Fault;
 
 /** Guards, confirmations and faults of reservations on one real cluster, through each interface. */
@@ -253,6 +255,81 @@ class ReservationApiTest {
     emulators.setPortSpeed("c", 99, 10);
     waitForFaults("r", "PORT_TOO_SLOW b 1", "PORT_TOO_SLOW c 99");
     emulators.setPortSpeed("b", 1, 1_000_000);
+  }
+
+  private static ReserveRequest.Builder createEthernetRequest(String id) {
+    return createRequest(id)
+        .setBidirectional(true)
+        .setMatch(Match.newBuilder().setInPort(10).setVlan(7).setEgressPort(11).setEgressVlan(9));
+  }
+
+  @Test
+  void twoWayServicesAreTracedInBothDirectionsBeforeAndAfterARestoration() throws Exception {
+    client.reserve(createEthernetRequest("ethernet").build());
+    client.reserve(createRequest("labels").setBidirectional(true).build());
+    client.reserve(
+        createEthernetRequest("hairpin")
+            .setDestination("a")
+            .setMatch(Match.newBuilder().setInPort(12).setVlan(7).setEgressPort(12).setEgressVlan(9))
+            .build());
+    assertEquals(List.of("c 11 9", "a 10 7"), traceEgresses("ethernet"));
+    assertEquals(List.of("c 0 0", "a 0 0"), traceEgresses("labels"));
+    assertEquals(List.of("a 12 9", "a 12 7"), traceEgresses("hairpin"));
+    String output = runCommand("trace ethernet").output();
+    assertTrue(output.matches("(?s).*DELIVERED at c.*DELIVERED at a.*"), output);
+    emulators.setLinkUp("b", 1, false).get();
+    try {
+      waitUntil(() -> getReservation("ethernet"), value -> isInstalledOn(value, "adc"));
+      assertEquals(List.of("c 11 9", "a 10 7"), traceEgresses("ethernet"));
+    } finally {
+      emulators.setLinkUp("b", 1, true).get();
+    }
+  }
+
+  /** Returns the switch, port and VLAN at which the packet of each direction is delivered. */
+  private static List<String> traceEgresses(String id) {
+    return emulators.tracePackets(EmulatorClient.createPackets(getReservation(id))).stream()
+        .map(trace -> {
+          assertEquals(Trace.Outcome.DELIVERED, trace.getOutcome(), trace::toString);
+          TraceHop hop = trace.getHopsList().getLast();
+          return hop.getSwitch() + " " + hop.getOutPort() + " " + hop.getOutVlan();
+        })
+        .toList();
+  }
+
+  @Test
+  void smallMtuIsAFaultOfEthernetServicesOnly() throws Exception {
+    waitUntil(() -> client.reserve(createEthernetRequest("r").setSource("e").build()), _ -> true);
+    client.reserve(createRequest("ipv4").setSource("e").build());
+    emulators.setMtu("e", 1, 1512);
+    try {
+      emulators.setOpenVSwitch("e", true); // The new connection probes the link.
+      waitForFaults("r", "MTU_TOO_SMALL e 1");
+      waitForFaults("ipv4");
+    } finally {
+      emulators.setMtu("e", 1, 0);
+      emulators.setOpenVSwitch("e", true);
+    }
+    waitForFaults("r");
+  }
+
+  @Test
+  void switchThatCannotEncapsulateIsAFaultAndStaysOpenToOtherReservations() throws Exception {
+    emulators.setOpenVSwitch("c", false);
+    try {
+      ReserveRequest request =
+          createEthernetRequest("r").setWaitFor(ReservationState.COMMITTED).build();
+      waitUntil(() -> client.reserve(request), _ -> true);
+      waitForFaults("r", "ETHERNET_UNSUPPORTED c 0");
+      assertEquals(ReservationState.COMMITTED, getReservation("r").getState());
+      assertEquals(
+          ReservationState.INSTALLED, client.reserve(createRequest("ipv4").build()).getState());
+      waitForFaults("ipv4");
+    } finally {
+      emulators.setOpenVSwitch("c", true);
+    }
+    waitUntil(() -> getReservation("r").getState(), ReservationState.INSTALLED::equals);
+    waitForFaults("r");
   }
 
   @Test
