@@ -35,3 +35,13 @@ among them, and per-hop rules never had a TTL either. Segments leave it alone.
 
 Admission runs on replicated state, which does not know a switch's table count. Instead of a second path form for small switches, every switch needs table 0, the pop, label and frame tables, and a handoff table.
 For the same reason the three rules of Ethernet services are booked everywhere, although only Open vSwitch gets them.
+
+## Upgrade under traffic
+
+Three controllers of release 0.3.0 on a line of five userspace bridges, with the link MTU of its guide (1520), carried four streams of full-size packets: untagged, one tag, two 802.1Q tags, and 802.1ad with 802.1Q.
+All controllers were stopped and the new ones started. Within 20 s the 16 per-hop rules had become 10 shared ones, and each stream had delivered all of its 11,174 frames unchanged. That was one run, before binding rules got `bos=1`, and it had no binding label.
+
+## Swapped parallel cables
+
+A test with real packets expected two swapped parallel cables to deliver nothing. Shared rules match any link port of their switch, so the packets now reach their own host over the other cable, until a probe reports the swap.
+Matching the link would end the merging of segments. The test keeps the old expectation for per-hop paths, and adds cables that lead to the wrong switch for both forms.

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.DiscoveredLinks;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Link;
@@ -103,17 +105,28 @@ class CablingTest {
         NetquorumClient _ = client) {}
   }
 
-  @Test
-  void swappedCablesDeliverNothingAndAreReported() throws Exception {
-    loadVerifiedTopology();
+  /** A per-hop rule matches its link, and a shared rule any link of its switch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void swappedCablesMisdeliverNothingAndAreReported(boolean hasSegments) throws Exception {
+    if (hasSegments) {
+      loadVerifiedTopology();
+    } else {
+      runScript("for port in 1 2; do ovs-vsctl set interface s1-$port mtu_request=1504; done");
+      loadVerifiedTopology(List.of(0, 0));
+    }
     assertEquals(1, reservePath("first", 10, 10).getPath(0).getOutPort());
     assertEquals(2, reservePath("second", 11, 10).getPath(0).getOutPort());
     assertEquals(Set.of("h2"), listReceivers("h1"));
     assertEquals(Set.of("h3"), listReceivers("h4"));
 
-    connectPanel(22, 21);
+    connectPanel(12, 11); // Both cables lead back to s1.
     assertEquals(Set.of(), listReceivers("h1"));
     assertEquals(Set.of(), listReceivers("h4"));
+
+    connectPanel(22, 21);
+    assertEquals(hasSegments ? Set.of("h2") : Set.of(), listReceivers("h1"));
+    assertEquals(hasSegments ? Set.of("h3") : Set.of(), listReceivers("h4"));
 
     runScript("ip link set p-11 down; sleep 0.2; ip link set p-11 up");
     waitUntilVerification(Verification.MISCABLED, Verification.MISCABLED);
@@ -232,6 +245,10 @@ class CablingTest {
   }
 
   private void loadVerifiedTopology() throws Exception {
+    loadVerifiedTopology(List.of(1526, 1512));
+  }
+
+  private void loadVerifiedTopology(List<Integer> expectedMtusBytes) throws Exception {
     Topology.Builder topology = Topology.newBuilder();
     for (int index = 1; index <= 2; index++) {
       topology
@@ -249,7 +266,7 @@ class CablingTest {
     waitUntilVerification(Verification.VERIFIED, Verification.VERIFIED);
     waitUntil(
         () -> listLinks().stream().map(LinkStatus::getVerifiedMtu).toList(),
-        List.of(1526, 1512)::equals);
+        expectedMtusBytes::equals);
   }
 
   private void waitUntilVerification(Verification... expected) throws Exception {
