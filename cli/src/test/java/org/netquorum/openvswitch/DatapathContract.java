@@ -651,7 +651,8 @@ abstract class DatapathContract {
 
   /** A loss of the carrier makes both ends probe the link again. */
   private void setMtuOfShortPath(int mtuBytes) {
-    testbed.runScript("s2", "ip link set s2-2 down; ovs-vsctl set interface s2-2 mtu_request=" + mtuBytes);
+    testbed.runScript(
+        "s2", "ip link set s2-2 down; ovs-vsctl set interface s2-2 mtu_request=" + mtuBytes);
     testbed.runScript("s4", "ovs-vsctl set interface s4-1 mtu_request=" + mtuBytes);
     testbed.runScript("s2", "ip link set s2-2 up");
   }
@@ -660,10 +661,16 @@ abstract class DatapathContract {
   private void waitUntilVerifiedMtu(int expectedBytes) throws Exception {
     for (URI url : apiUrls) {
       waitUntil(
-          () -> client.withController(url).getTopology(ViewRequest.getDefaultInstance()).getLinksList(),
+          () ->
+              client
+                  .withController(url)
+                  .getTopology(ViewRequest.getDefaultInstance())
+                  .getLinksList(),
           links ->
-              links.stream().allMatch(link -> link.getVerification() == LinkStatus.Verification.VERIFIED)
-                  && links.stream().mapToInt(LinkStatus::getVerifiedMtu).min().orElseThrow() == expectedBytes);
+              links.stream()
+                      .allMatch(link -> link.getVerification() == LinkStatus.Verification.VERIFIED)
+                  && links.stream().mapToInt(LinkStatus::getVerifiedMtu).min().orElseThrow()
+                      == expectedBytes);
     }
   }
 
@@ -814,11 +821,13 @@ abstract class DatapathContract {
     waitUntil(() -> target.getStatus().getProblemsList(), List::isEmpty);
   }
 
-  /** The switch keeps the rules that it has, and refuses new ones above {@code maxRuleCount}. */
+  /**
+   * Table 0 and the label table keep their rules, and refuse new ones above {@code maxRuleCount}.
+   */
   private void limitRuleCount(String switchId, int maxRuleCount) {
     changeNetwork(
         switchId,
-        "ovs-vsctl --id=@table create flow_table flow_limit=%d overflow_policy=refuse -- set bridge %s flow_tables:0=@table"
+        "ovs-vsctl --id=@table create flow_table flow_limit=%d overflow_policy=refuse -- set bridge %s flow_tables:0=@table flow_tables:93=@table"
             .formatted(maxRuleCount, switchId),
         "ovs-vsctl clear bridge %s flow_tables".formatted(switchId));
   }

@@ -6,18 +6,15 @@ import static org.netquorum.openvswitch.DiamondNetwork.*;
 import static org.netquorum.openvswitch.Frames.*;
 import static org.netquorum.operations.Polling.waitUntil;
 
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
-import org.netquorum.api.ViewRequest;
 import org.netquorum.openvswitch.Testbed.FrameStream;
 
 /** The guarantees of Ethernet services, segments and gates, on the network of the superclass. */
@@ -61,9 +58,11 @@ abstract class ServiceContract extends DatapathContract {
 
   @Test
   void vlanIsTranslatedAddedAndRemoved() throws Exception {
-    reserveService(createRequest("translated", 1), H4_TO_H3.toBuilder().setVlan(7).setEgressVlan(9).build());
     reserveService(
-        createRequest("added", 1), TO_H2.toBuilder().setEgressPort(H3_PORT).setEgressVlan(8).build());
+        createRequest("translated", 1), H4_TO_H3.toBuilder().setVlan(7).setEgressVlan(9).build());
+    reserveService(
+        createRequest("added", 1),
+        TO_H2.toBuilder().setEgressPort(H3_PORT).setEgressVlan(8).build());
     assertCarried("h4", createFrame(VLAN_7), "h3", createFrame(VLAN_9));
     assertCarried("h1", createFrame(), "h3", createFrame(VLAN_8));
   }
@@ -106,7 +105,8 @@ abstract class ServiceContract extends DatapathContract {
   void pathsShareTheirTransitRulesAndAHostCannotSendTheirLabels() throws Exception {
     reservePath("first", 1, VLAN_7_TO_H2);
     reservePath("second", 1, TO_H2.toBuilder().setVlan(8).build());
-    assertEquals(1, network.listFlows("s2").stream().filter(rule -> rule.contains("table=93")).count());
+    assertEquals(
+        1, network.listFlows("s2").stream().filter(rule -> rule.contains("table=93")).count());
     assertDelivered("h2", createFrame(VLAN_7));
     assertDelivered("h2", createFrame(VLAN_8, VLAN_7));
 
@@ -147,7 +147,9 @@ abstract class ServiceContract extends DatapathContract {
     }
     undoChanges();
     waitUntil(() -> listCounters("s2", GATE), List::isEmpty);
-    assertEquals(List.of(), network.listFlows("s1").stream().filter(rule -> rule.contains("output")).toList());
+    assertEquals(
+        List.of(),
+        network.listFlows("s1").stream().filter(rule -> rule.contains("output")).toList());
   }
 
   private Reservation reserveService(ReserveRequest.Builder request, Match match) {

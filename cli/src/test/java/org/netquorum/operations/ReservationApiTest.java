@@ -270,7 +270,8 @@ class ReservationApiTest {
     client.reserve(
         createEthernetRequest("hairpin")
             .setDestination("a")
-            .setMatch(Match.newBuilder().setInPort(12).setVlan(7).setEgressPort(12).setEgressVlan(9))
+            .setMatch(
+                Match.newBuilder().setInPort(12).setVlan(7).setEgressPort(12).setEgressVlan(9))
             .build());
     assertEquals(List.of("c 11 9", "a 10 7"), traceEgresses("ethernet"));
     assertEquals(List.of("c 0 0", "a 0 0"), traceEgresses("labels"));
