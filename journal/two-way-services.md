@@ -38,3 +38,6 @@ Delivery, the stop after a confirmed release, the egress, and the final bookings
 
 18 seeds passed, with mirrored IPv4 matches, binding labels, Ethernet between two switches and within one; the even ones add priorities and isolated ingresses. The first run failed on 5 of 8 seeds because of the checker: `DisjointMatches` ignored the ports, which had been equal in every earlier workload.
 The seeds declare no table limits, since the oracle of free entries counts one direction.
+
+A third of the audit workload's reserves are bidirectional; its sums of bookings and its traces cover the reverse path.
+On three local controllers, two Ethernet services of 60 Mbit/s shared a detour of 100 Mbit/s. After each of 16 cuts, one delivered in both directions and the other dropped in both.
