@@ -42,3 +42,8 @@ TCP through the kernel datapath (Linux 6.1 in QEMU, 2 s each, three labels, unta
 One label and a VLAN gave the same picture. My explanation, from memory of the source and not traced: MPLS segmentation requires the bytes between the first label and the IP header to be a multiple of 4,
 and an inner Ethernet header has 14. Only retransmissions, which are single segments, get through. A second encapsulation would align them, for 14 more bytes on every link; I did not try it.
 An access port must therefore deliver single frames: GRO is off on the switch, and a virtual host has no transmit offload.
+
+## The counter that stayed at 1
+
+Through the real API, the rule that drops a second tag counted 1 of 12 frames, while its cached flow counted the other 11. The prototypes had set `vlan-limit=2` before the daemon started, and the guide sets it afterwards.
+With that order alone the prototype counted 1 of 10 as well. My explanation: the daemon probes the datapath's tag limit once, and later attributes a flow's statistics by a key with one tag. The guide now asks for a restart.

@@ -647,6 +647,7 @@ abstract class DatapathContract {
     repairs.add(() -> setMtuOfShortPath(1530));
     waitUntilVerifiedMtu(0);
     waitUntil(() -> findPreferredPath(client), SHORT_PATH::equals);
+    waitUntil(network::listAllRules, List::isEmpty);
   }
 
   /** A loss of the carrier makes both ends probe the link again. */

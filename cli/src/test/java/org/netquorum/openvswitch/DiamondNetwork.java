@@ -45,12 +45,13 @@ final class DiamondNetwork {
     this.controllerTargets = controllerTargets;
     Topology topology = createTopology();
     for (Node node : topology.getNodesList()) {
+      // The guide restarts the daemon after it has set vlan-limit.
       testbed.runScript(
           node.getId(),
           """
           ovsdb-tool create conf.db /usr/share/openvswitch/vswitch.ovsschema
           ovsdb-server conf.db --remote=punix:db.sock --detach --no-chdir -vsyslog:off
-          ovs-vsctl --no-wait init
+          ovs-vsctl --no-wait init -- set open_vswitch . other-config:vlan-limit=2
           """);
       startSwitchDaemon(node.getId());
       addBridge(node.getId(), node.getId(), node.getDpid());
