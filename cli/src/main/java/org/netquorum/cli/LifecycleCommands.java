@@ -232,7 +232,8 @@ final class LifecycleCommands {
 
     /**
      * Repeats the idempotent call after an unknown outcome. A drain of the leader causes a leader
-     * change, which interrupts the call in progress.
+     * change, which interrupts the call in progress, and whose new leader answers {@code
+     * OVERLOADED} until it can verify tokens.
      */
     private DrainResponse callDrain(NetquorumClient controller, long deadlineNanos) {
       DrainRequest request = DrainRequest.newBuilder().setCancel(cancel).build();
@@ -243,18 +244,20 @@ final class LifecycleCommands {
                   controller.call(ClusterServiceGrpc.getDrainMethod(), request))
               .value();
         } catch (NetquorumException failure) {
-          if (failure.getReason() != Reason.OUTCOME_UNKNOWN && isOutcomeUnknown) {
+          boolean isTransient =
+              failure.getReason() == Reason.OUTCOME_UNKNOWN
+                  || failure.getReason() == Reason.OVERLOADED;
+          if (isTransient && System.nanoTime() - deadlineNanos < 0) {
+            isOutcomeUnknown |= failure.getReason() == Reason.OUTCOME_UNKNOWN;
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+          } else if (failure.getReason() != Reason.OUTCOME_UNKNOWN && isOutcomeUnknown) {
             throw new NetquorumException(
                 Reason.OUTCOME_UNKNOWN,
                 "an earlier attempt may have taken effect; the last one failed with %s: %s"
                     .formatted(failure.getReason(), failure.getMessage()));
-          }
-          if (failure.getReason() != Reason.OUTCOME_UNKNOWN
-              || System.nanoTime() - deadlineNanos >= 0) {
+          } else {
             throw failure;
           }
-          isOutcomeUnknown = true;
-          LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
       }
     }
