@@ -43,7 +43,7 @@ public final class PathFinders {
 
   /** Returns at once a slower finder, for use until {@link #create} has finished. */
   public static PathFinder createUnindexed(Inventory inventory) {
-    var searchFactory =
+    Supplier<Supplier<BidirectionalSearch>> searchFactory =
         Suppliers.memoize(() ->
             createSearchFactory(
                 GraphContraction.buildGraph(inventory, Options.UNINDEXED.maxContractedDegree()),
