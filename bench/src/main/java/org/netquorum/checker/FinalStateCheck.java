@@ -183,12 +183,17 @@ final class FinalStateCheck {
     int[] ruleCounts = new int[network.getSwitchCount()];
     int[] meterCounts = new int[network.getSwitchCount()];
     Set<Direction> segmentPaths = countSharedRules(ruleCounts);
+    int[] downCounts = new int[network.getSwitchCount()];
+    Set<Integer> segmentEgresses = new HashSet<>();
     reservations.forEach((id, twoWay) -> {
       for (boolean isReverse : twoWay.getBidirectional() ? List.of(false, true) : List.of(false)) {
         ReservationValue value = NetworkIndex.selectDirection(twoWay, isReverse);
         ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
         meterCounts[value.getSource()] += value.getHopsCount() > 0 ? 1 : 0;
-        if (!segmentPaths.contains(new Direction(id, isReverse))) {
+        downCounts[value.getDestination()] += value.getHopsCount() == 0 ? 1 : 0;
+        if (segmentPaths.contains(new Direction(id, isReverse))) {
+          segmentEgresses.add(value.getDestination());
+        } else {
           Arrays.stream(network.getDirections(value))
               .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
         }
@@ -197,7 +202,11 @@ final class FinalStateCheck {
     for (SwitchAudit audit : audits) {
       int index = audit.getSwitch();
       orphans.addEvidence(1);
-      if (audit.getRuleCount() != ruleCounts[index]
+      // A DOWN reservation may keep its service rule and the end of a segment, which no trace shows.
+      int keptCount =
+          downCounts[index] + (downCounts[index] > 0 && !segmentEgresses.contains(index) ? 1 : 0);
+      if (audit.getRuleCount() < ruleCounts[index]
+          || audit.getRuleCount() > ruleCounts[index] + keptCount
           || audit.getMeterCount() != meterCounts[index]) {
         orphans.addViolation(
             "%s has %d rules and %d meters, expected %d and %d",
