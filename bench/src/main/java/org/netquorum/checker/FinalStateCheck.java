@@ -202,7 +202,8 @@ final class FinalStateCheck {
     for (SwitchAudit audit : audits) {
       int index = audit.getSwitch();
       orphans.addEvidence(1);
-      // A DOWN reservation may keep its service rule and the end of a segment, which no trace shows.
+      // A DOWN reservation may keep its service rule and the end of a segment, which no trace
+      // shows.
       int keptCount =
           downCounts[index] + (downCounts[index] > 0 && !segmentEgresses.contains(index) ? 1 : 0);
       if (audit.getRuleCount() < ruleCounts[index]
