@@ -64,3 +64,5 @@ the owner was blamed for a loss, and its backoff for that switch doubled, up to 
 The append with which a leader resigns changed the random draws, and seed 417 of the consensus simulator then failed `Liveness`. All hosts had rebooted during a change of members, two logs held the joint configuration,
 and the joining controller, without which the new members have no majority, had lost its disk. The status asked for `accept-disks`, as documented. `Liveness` supplies that operator only if all undamaged logs hold the change, and
 counts no joining controller. The checker was left as it is (TEST-172). A later change shifted the draws again, so the seed passes now without the gap being closed.
+
+The gap was closed afterwards; see [simulator-assumptions.md](simulator-assumptions.md).

@@ -1,6 +1,7 @@
 package org.netquorum.consensus;
 
 import java.util.List;
+import org.netquorum.consensus.log.LogPositions;
 
 /** Reads the consensus thread's current state, which the state thread receives only later. */
 public final class ConsensusInspector {
@@ -12,5 +13,11 @@ public final class ConsensusInspector {
 
   public static List<Integer> getVoterIds(ConsensusModule log) {
     return log.getCore().createView().voterIds();
+  }
+
+  public static boolean hasNewerLog(ConsensusModule first, ConsensusModule second) {
+    return LogPositions.isAfter(
+        first.getCore().createView().votersPosition(),
+        second.getCore().createView().votersPosition());
   }
 }

@@ -6,10 +6,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.AddControllerRequest;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
@@ -18,10 +21,14 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.model.EventQueue;
@@ -32,6 +39,9 @@ import org.netquorum.model.StateClass;
 public final class SimulatedOperator {
   private static final long RETRY_PERIOD_NANOS = 300 * EventQueue.MILLISECOND;
   private static final long MEMBERSHIP_TIMEOUT_MILLIS = 60_000;
+  private static final long RESTORE_TIMEOUT_NANOS = 30_000 * EventQueue.MILLISECOND;
+  private static final Pattern FULL_TABLE_ERROR =
+      Pattern.compile("max_rules [0-9]+ of switch \"(s[0-9]+)\"");
 
   private final SimulatedDeployment deployment;
   private final RandomGenerator random;
@@ -74,6 +84,26 @@ public final class SimulatedOperator {
                 link ->
                     deployment.getDataPlane().getDirection(link.getSource(), link.getSourcePort()),
                 link -> link));
+  }
+
+  public List<Reservation> listReservations() {
+    return deployment
+        .retryCall(
+            memberIds,
+            ReservationServiceGrpc.getListReservationsMethod(),
+            ListReservationsRequest.newBuilder().setPageSize(500).build())
+        .awaitResponse()
+        .getReservationsList();
+  }
+
+  public void releaseReservation(Reservation reservation) {
+    deployment.retryCall(
+        memberIds,
+        ReservationServiceGrpc.getReleaseMethod(),
+        ReleaseRequest.newBuilder()
+            .setId(reservation.getId())
+            .setRequestId(random.nextLong())
+            .build());
   }
 
   /** Adds or removes one controller. The cluster never gets smaller than it was at first. */
@@ -253,9 +283,51 @@ public final class SimulatedOperator {
         .forEach(link ->
             topology.addLinks(link.toBuilder().setCapacityMbps(2 * link.getCapacityMbps())));
     if (!changedLinks.isEmpty()) {
-      deployment
-          .retryCall(memberIds, InventoryServiceGrpc.getLoadTopologyMethod(), topology.build())
-          .awaitResponse();
+      restoreLinks(topology.build());
     }
+  }
+
+  /**
+   * Reservations may have booked the rules that a removed link had. Releases one at a time at such
+   * a switch, until the link's static rules fit. Any other refusal fails the run.
+   */
+  private void restoreLinks(Topology topology) {
+    long deadlineNanos = deployment.getNanos() + RESTORE_TIMEOUT_NANOS;
+    while (true) {
+      var call =
+          deployment.retryCall(memberIds, InventoryServiceGrpc.getLoadTopologyMethod(), topology);
+      try {
+        call.awaitResponse();
+        return;
+      } catch (ApiException refusal) {
+        Matcher fullTable = FULL_TABLE_ERROR.matcher(refusal.getMessage());
+        if (!fullTable.lookingAt()
+            || !hasRemovedLink(fullTable.group(1))
+            || deployment.getNanos() > deadlineNanos) {
+          throw refusal;
+        }
+        releaseReservationAt(fullTable.group(1));
+        deployment.getEvents().runFor(RETRY_PERIOD_NANOS / EventQueue.MILLISECOND);
+      }
+    }
+  }
+
+  private boolean hasRemovedLink(String switchId) {
+    Map<Integer, LinkBooking> bookings = readBookings();
+    return changedLinks.stream()
+        .filter(linkIndex -> !bookings.containsKey(2 * linkIndex))
+        .mapToObj(deployment.getDataPlane()::getLink)
+        .anyMatch(link -> link.getSource().equals(switchId) || link.getTarget().equals(switchId));
+  }
+
+  private void releaseReservationAt(String switchId) {
+    listReservations().stream()
+        .filter(reservation ->
+            reservation.getSource().equals(switchId)
+                || reservation.getDestination().equals(switchId)
+                || reservation.getPathList().stream()
+                    .anyMatch(hop -> hop.getSwitch().equals(switchId)))
+        .findFirst()
+        .ifPresent(this::releaseReservation);
   }
 }

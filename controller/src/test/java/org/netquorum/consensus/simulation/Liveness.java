@@ -9,10 +9,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.netquorum.consensus.ConsensusInspector;
 import org.netquorum.model.StateClass;
+import org.netquorum.quorum.QuorumRules;
 
 /**
  * Once faults end, every member becomes ready and serves reads and writes. That needs an operator
- * only if exactly half of the members have lost state to an injected fault, and know it.
+ * only if exactly half of the members, or of the new ones during a change, have lost state to an
+ * injected fault, and know it.
  */
 final class Liveness {
   private static final long TIMEOUT_MILLIS = 30_000;
@@ -89,24 +91,52 @@ final class Liveness {
                     && log.getAppliedIndex() == ConsensusInspector.getStatus(log).lastIndex());
   }
 
-  /** A change that the logs of all undamaged members hold needs a quorum of its members too. */
+  /**
+   * A change of members needs a quorum of its new members too, if the newest undamaged log holds it
+   * and the members whose logs lack it cannot elect a leader.
+   */
   private static boolean isHalfDamaged(SimulatedCluster cluster) {
-    List<Integer> damagedIds =
-        cluster.getMembers().stream()
-            .filter(SimulatedController::isRolledBack)
-            .filter(member -> member.getRecords().getRuntimeRecord().getStatus().getDamaged())
-            .map(SimulatedController::getId)
-            .toList();
-    List<List<Integer>> voterLists =
-        cluster.getMembers().stream()
-            .filter(member -> !damagedIds.contains(member.getId()))
-            .map(member -> ConsensusInspector.getVoterIds(member.getLog()))
-            .distinct()
-            .toList();
-    return 2 * damagedIds.size() == cluster.getMembers().size()
-        || (voterLists.size() == 1
-            && 2 * voterLists.getFirst().stream().filter(damagedIds::contains).count()
-                == voterLists.getFirst().size());
+    List<SimulatedController> members = cluster.getMembers();
+    List<SimulatedController> undamaged =
+        members.stream().filter(member -> !isDamaged(member)).toList();
+    if (2 * undamaged.size() == members.size()) {
+      return true;
+    }
+    List<Integer> newestVoterIds =
+        undamaged.stream()
+            .map(SimulatedController::getLog)
+            .reduce((newest, log) -> ConsensusInspector.hasNewerLog(log, newest) ? log : newest)
+            .map(ConsensusInspector::getVoterIds)
+            .orElse(List.of());
+    long damagedCount =
+        newestVoterIds.stream().map(cluster::getController).filter(Liveness::isDamaged).count();
+    return damagedCount > 0
+        && 2 * damagedCount == newestVoterIds.size()
+        && !isQuorum(
+            cluster,
+            members.stream()
+                .filter(member ->
+                    isDamaged(member)
+                        || !ConsensusInspector.getVoterIds(member.getLog()).equals(newestVoterIds))
+                .toList());
+  }
+
+  private static boolean isDamaged(SimulatedController controller) {
+    return controller.isRolledBack()
+        && controller.getRecords().getRuntimeRecord().getStatus().getDamaged();
+  }
+
+  private static boolean isQuorum(SimulatedCluster cluster, List<SimulatedController> voters) {
+    List<SimulatedController> members = cluster.getMembers();
+    return QuorumRules.isQuorum(
+        members.size(),
+        voters.size(),
+        (int)
+            voters.stream()
+                .filter(voter -> ConsensusInspector.getStatus(voter.getLog()).confirmed())
+                .count(),
+        (int) voters.stream().filter(Liveness::isDamaged).count(),
+        cluster.createOptions(members.getFirst().getId()).toleratedRollbacks());
   }
 
   private static String describeControllers(SimulatedCluster cluster) {

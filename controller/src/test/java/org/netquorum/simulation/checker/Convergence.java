@@ -3,6 +3,7 @@ package org.netquorum.simulation.checker;
 import static org.netquorum.simulation.ReservationDirections.listDirections;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.LinkBooking;
-import org.netquorum.api.ListReservationsRequest;
-import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
-import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
@@ -68,43 +66,30 @@ public final class Convergence {
   }
 
   /**
-   * Returns whether a reservation has left a detour since the convergence, while another one was
-   * {@code DOWN}.
+   * Returns whether a reservation has moved to less delay since the convergence, or to fewer hops
+   * at the same delay.
    */
   boolean hasShortenedDetour() {
-    return checkedReservations.stream()
-            .anyMatch(earlier -> earlier.getState() == ReservationState.DOWN)
-        && listReservations().stream()
-            .filter(later -> later.getState() != ReservationState.DOWN)
-            .anyMatch(later ->
-                checkedReservations.stream()
-                    .anyMatch(earlier ->
-                        earlier.getId().equals(later.getId())
-                            && later.getDelayUs() < earlier.getDelayUs()));
+    Comparator<Reservation> pathOrder =
+        Comparator.comparingLong(Reservation::getDelayUs)
+            .thenComparingInt(Reservation::getPathCount);
+    return listReservations().stream()
+        .filter(later -> later.getState() != ReservationState.DOWN)
+        .anyMatch(later ->
+            checkedReservations.stream()
+                .anyMatch(earlier ->
+                    earlier.getId().equals(later.getId())
+                        && pathOrder.compare(later, earlier) < 0));
   }
 
   /** Releases every reservation; no booking, rule or meter may remain. */
   public void releaseReservations() {
-    for (Reservation reservation : listReservations()) {
-      deployment.retryCall(
-          operator.getMemberIds(),
-          ReservationServiceGrpc.getReleaseMethod(),
-          ReleaseRequest.newBuilder()
-              .setId(reservation.getId())
-              .setRequestId(deployment.getRandom().nextLong())
-              .build());
-    }
+    listReservations().forEach(operator::releaseReservation);
     awaitConvergence();
   }
 
   List<Reservation> listReservations() {
-    return deployment
-        .retryCall(
-            operator.getMemberIds(),
-            ReservationServiceGrpc.getListReservationsMethod(),
-            ListReservationsRequest.newBuilder().setPageSize(500).build())
-        .awaitResponse()
-        .getReservationsList();
+    return operator.listReservations();
   }
 
   /** Adds each status that it reads to {@code statuses}. */
