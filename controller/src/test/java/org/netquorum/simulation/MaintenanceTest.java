@@ -16,6 +16,7 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ListDrainsRequest;
 import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.Topology;
@@ -59,6 +60,25 @@ class MaintenanceTest extends ThreeRouteFixture {
     deployment.getEvents().runFor(TWO_MINUTES_MILLIS);
     assertEquals(Map.of("small", "axb", "large", "axb", "urgent", "axb"), readPaths());
     assertEquals(List.of(), losses);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x, 2", "b, 1"})
+  void drainCountsAPathThatStillCrossesItsRemovedLink(String switchId, int port) {
+    startCluster();
+    reserve(createRequest("r", 1, 10_000));
+    SimulatedSwitch source = deployment.getDataPlane().getSwitches().getFirst();
+    source.setPaused(true);
+    setDrained(switchId, port, true);
+    call(
+        InventoryServiceGrpc.getRemoveLinkMethod(),
+        RemoveLinkRequest.newBuilder().setSwitch("x").setPort(2).setForce(true).build());
+    assertEquals(List.of("r"), listDrains().getFirst().getRemainingIdsList());
+
+    source.setPaused(false);
+    deployment.getEvents().runFor(10_000);
+    assertEquals(Map.of("r", "ayb"), readPaths());
+    assertEquals(0, listDrains().getFirst().getRemainingCount());
   }
 
   @Test

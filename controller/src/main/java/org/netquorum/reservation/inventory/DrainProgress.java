@@ -49,9 +49,13 @@ public final class DrainProgress {
 
   private int[] listSlots(ReservationIndex index, Drains.Element element) {
     BitSet slots = new BitSet();
-    for (int link : drains.listOutgoingLinks(element)) {
-      index.forEachOnLink(link, slots::set);
-      index.forEachOnLink(link ^ 1, slots::set);
+    // A removed link carries its paths until their sources have confirmed the change.
+    for (int link : inventory.getAllOutgoingLinks(element.switchIndex())) {
+      if (element.port() == Drains.WHOLE_SWITCH
+          || element.port() == inventory.getSourcePort(link)) {
+        index.forEachOnLink(link, slots::set);
+        index.forEachOnLink(link ^ 1, slots::set);
+      }
     }
     if (element.port() == Drains.WHOLE_SWITCH) {
       index.forEachFromSwitch(
