@@ -67,6 +67,35 @@ class OverlappingMatchesTest {
   }
 
   @Test
+  void wideReservationIsConfirmedOnlyAfterTheRuleOfAReleasedNarrowMatchIsDeleted() {
+    int narrow = fixture.reserve(new TrafficMatch(8, 7, 0, 0, 0, 0, 10), 100, 0, 1);
+    awaitConvergence();
+    source.refusal = command -> command instanceof DeleteRule;
+    fixture.deactivate(narrow, Phase.RELEASED);
+    int overlapping = fixture.reserve(new TrafficMatch(8, 0, 0, 0, 0, 0, 10), 100, 0, 2);
+    int disjoint = fixture.reserve(new TrafficMatch(7, 0, 0, 0, 0, 0, 10), 100, 0, 2);
+    fixture.events.runFor(1000);
+    assertFalse(fixture.records.get(overlapping).isConfirmed());
+    assertTrue(fixture.records.get(disjoint).isConfirmed());
+    source.refusal = _ -> false;
+    awaitConvergence();
+    assertTrue(fixture.records.get(overlapping).isConfirmed());
+  }
+
+  @Test
+  void laterReleaseOfANarrowMatchDoesNotDelayAResize() {
+    int narrow = reserveVlan(7, 0, 1);
+    awaitConvergence();
+    source.refusal = command -> command instanceof DeleteRule;
+    fixture.deactivate(narrow, Phase.RELEASED);
+    fixture.resize(wide, 50);
+    fixture.events.runFor(1000);
+    assertTrue(fixture.records.get(wide).isConfirmed());
+    source.refusal = _ -> false;
+    awaitConvergence();
+  }
+
+  @Test
   void reservationDropsItsPacketsWhileItsHopsAreUnconfirmed() {
     fixture.getSwitch(1).setSilent(true);
     reserveVlan(7, 0, 1);

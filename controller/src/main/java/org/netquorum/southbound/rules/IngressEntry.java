@@ -58,6 +58,9 @@ final class IngressEntry extends RuleEntry {
   /** Whether the deletion of {@code installedRule} is in flight. */
   private boolean isDeleting;
 
+  /** Whether {@link ObsoleteRuleGuard} lists this entry. */
+  private boolean isObsolete;
+
   IngressEntry(RuleTable table, FlowMatch match) {
     super(table);
     this.match = match;
@@ -118,6 +121,7 @@ final class IngressEntry extends RuleEntry {
     coverage = Coverage.UNRESERVED;
     isStopRefused = false;
     isDeleting = false;
+    isObsolete = false;
     records.forEach(getContext().hopConfirmations()::cancelWait);
   }
 
@@ -185,7 +189,10 @@ final class IngressEntry extends RuleEntry {
   DesiredState update() {
     IngressState state = collectState();
     for (ReservationRecord record : records) {
-      if (!record.isConfirmed() && state.isReflected(record) && reportedSlots.add(record.slot())) {
+      if (!record.isConfirmed()
+          && !awaitsObsoleteRule(record)
+          && state.isReflected(record)
+          && reportedSlots.add(record.slot())) {
         InstallListener listener = getContext().installListener();
         table
             .getRevalidations()
@@ -203,6 +210,24 @@ final class IngressEntry extends RuleEntry {
     return awaitsRevalidation(state, desired.meter()) || isPaced(desired.meter())
         ? new DesiredState(desired.rule(), null, desired.fallbackRule())
         : desired;
+  }
+
+  private boolean awaitsObsoleteRule(ReservationRecord record) {
+    return record.getCurrentPath() != null
+        && table.getOverlapGuard().getObsoleteRuleGuard().awaitsDeletion(this, record);
+  }
+
+  /** A rule without a record is older than every reservation. */
+  boolean wasReleasedBefore(long revision) {
+    return records.isEmpty() || records.stream().anyMatch(record -> record.revision() < revision);
+  }
+
+  /** Cached flows of that rule take the packets of this match until they are revalidated. */
+  void onObsoleteRuleRemoved() {
+    if (IngressState.findUnreleased(records) != null) {
+      changeNumber = table.getRevalidations().getLastChangeNumber();
+      table.enqueue(this);
+    }
   }
 
   private IngressState collectState() {
@@ -349,8 +374,21 @@ final class IngressEntry extends RuleEntry {
     waitSequence = table.getOverlapGuard().allocateSequence();
   }
 
-  /** Only IPv4 matches can overlap those of other reservations. */
+  private void updateObsolete() {
+    boolean next =
+        table.isAttached()
+            && installedRule != null
+            && !match.isMpls()
+            && IngressState.findUnreleased(records) == null;
+    if (next != isObsolete) {
+      isObsolete = next;
+      table.getOverlapGuard().getObsoleteRuleGuard().setObsolete(this, next);
+    }
+  }
+
+  /** Only IPv4 matches can overlap those of other unreleased reservations. */
   void updateCoverage() {
+    updateObsolete();
     Coverage next;
     if (!match.isIpv4() || !table.isAttached() || IngressState.findUnreleased(records) == null) {
       next = Coverage.UNRESERVED;

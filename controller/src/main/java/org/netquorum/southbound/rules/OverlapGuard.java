@@ -22,7 +22,12 @@ final class OverlapGuard {
   private final MatchIndex<IngressEntry> reserved = new MatchIndex<>(IngressEntry::getMatch);
   private final MatchIndex<IngressEntry> missing = new MatchIndex<>(IngressEntry::getMatch);
   private final MatchIndex<IngressEntry> refused = new MatchIndex<>(IngressEntry::getMatch);
+  private final ObsoleteRuleGuard obsoleteRuleGuard = new ObsoleteRuleGuard();
   private long nextSequence;
+
+  ObsoleteRuleGuard getObsoleteRuleGuard() {
+    return obsoleteRuleGuard;
+  }
 
   /** Returns a number above that of all earlier calls. */
   long allocateSequence() {
