@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import org.netquorum.southbound.openflow.FlowMatch;
 
 /**
- * A set of elements with IPv4 or Ethernet matches, which finds those that overlap a match by tuple space
- * search. Matches of one priority have one mask, and two matches overlap if they are equal under
- * the wildcards of both. A query therefore costs one hash lookup per priority.
+ * A set of elements with IPv4 or Ethernet matches, which finds those that overlap a match by tuple
+ * space search. Matches of one priority have one mask, and two matches overlap if they are equal
+ * under the wildcards of both. A query therefore costs one hash lookup per priority.
  */
 final class MatchIndex<E> {
   /** A group up to this size is scanned, and needs no memory for projections. */
