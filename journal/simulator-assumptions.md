@@ -1,4 +1,4 @@
-# Three assumptions of the simulators that had become false
+# Assumptions of the simulators that were false
 
 Each change of the code shifts the random draws, so a wrong assumption that fails one seed in a hundred fails the fixed seeds sooner or later.
 In each case below the controller did what its manual says. No seed, limit or timeout was changed.
@@ -30,3 +30,8 @@ Waiting for the end of all moves was rejected: the checker would have to copy th
 Seed 417 of the consensus simulator ([how it appeared](partition-availability.md#a-seed-that-the-last-append-shifted)): after a reboot of all five members, two logs held a joint configuration, and half of its new members were damaged.
 The other three were unconfirmed, and therefore no quorum. `Liveness` now supplies the operator if the newest undamaged log holds the change, and the members that lack it are no quorum. It counts a damaged joining controller too.
 Following the status text instead was rejected, since a controller that wrongly asks for `accept-disks` would then pass. On the commit that showed it, seed 417 fails with the old check and passes with the new one.
+
+## A link with free bandwidth takes another path
+
+One of those three runs, seed 25 with 8 labels, still failed, so the first guess that all had one cause was wrong. The only detour crossed a link that carried exactly 8 paths, and a link carries no more paths than it has labels.
+`ExactAdmission` and `Convergence` now count the paths of each link from the listing. The check stays exact in both directions: a request that needs a ninth label must be refused.

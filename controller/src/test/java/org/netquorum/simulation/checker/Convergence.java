@@ -217,11 +217,20 @@ public final class Convergence {
     return checkedReservations.stream().flatMap(each -> listDirections(each).stream()).toList();
   }
 
-  private boolean hasBandwidth(
+  /** Returns whether {@code direction} carried fewer paths than it has labels at the last check. */
+  boolean hasFreeLabel(int direction) {
+    return listCheckedDirections().stream()
+            .filter(reservation -> dataPlane.getDirections(reservation).contains(direction))
+            .count()
+        < deployment.getSettings().linkLabelCount();
+  }
+
+  private boolean fitsOnLink(
       Reservation reservation, int direction, Map<Integer, LinkBooking> bookings) {
-    return ExactAdmission.getFreeMbps(bookings.get(direction))
-            + sumPreemptibleMbps(reservation, direction)
-        >= reservation.getBandwidthMbps();
+    return hasFreeLabel(direction)
+        && ExactAdmission.getFreeMbps(bookings.get(direction))
+                + sumPreemptibleMbps(reservation, direction)
+            >= reservation.getBandwidthMbps();
   }
 
   private long sumPreemptibleMbps(Reservation winner, int direction) {
@@ -243,9 +252,9 @@ public final class Convergence {
                   reservation.getSource(),
                   reservation.getDestination(),
                   direction ->
-                      hasBandwidth(reservation, direction, bookings)
+                      fitsOnLink(reservation, direction, bookings)
                           && (!reservation.getBidirectional()
-                              || hasBandwidth(reservation, direction ^ 1, bookings))
+                              || fitsOnLink(reservation, direction ^ 1, bookings))
                           && entries.canEnter(
                               direction, reservation.getDestination(), /* isMove= */ true))
               > reservation.getMaxDelayUs();

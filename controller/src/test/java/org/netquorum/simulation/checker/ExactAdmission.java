@@ -45,7 +45,7 @@ public final class ExactAdmission {
    */
   public void probeAdmission(Convergence convergence) {
     try {
-      runProbes();
+      runProbes(convergence);
     } catch (InvariantViolation violation) {
       if (!violation.isReportedBy(this) || !convergence.hasShortenedDetour()) {
         throw violation;
@@ -55,7 +55,7 @@ public final class ExactAdmission {
     }
   }
 
-  private void runProbes() {
+  private void runProbes(Convergence convergence) {
     Map<Integer, LinkBooking> bookings = operator.readBookings();
     FreeEntries entries = new FreeEntries(deployment, operator);
     for (int probe = 0; probe < PROBE_COUNT; probe++) {
@@ -81,7 +81,8 @@ public final class ExactAdmission {
                 .setRequestId(random.nextLong())
                 .build(),
             bookings,
-            entries);
+            entries,
+            convergence::hasFreeLabel);
       }
     }
     InvariantViolation.check(
@@ -91,13 +92,17 @@ public final class ExactAdmission {
   }
 
   private void checkRequest(
-      ReserveRequest request, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
+      ReserveRequest request,
+      Map<Integer, LinkBooking> bookings,
+      FreeEntries entries,
+      IntPredicate hasFreeLabel) {
     Reason expected =
         entries.canAddEnds(request.getSource(), request.getDestination())
                 && hasPath(
                     request,
                     direction ->
                         getFreeMbps(bookings.get(direction)) >= request.getBandwidthMbps()
+                            && hasFreeLabel.test(direction)
                             && entries.canEnter(
                                 direction, request.getDestination(), /* isMove= */ false))
             ? Reason.REASON_UNSPECIFIED
