@@ -222,3 +222,26 @@ This review did not rerun the deleted scripts.
 | WRONG-55 | `DatapathContract` asserts the refusal. No test shows the switch's defect any longer |
 | MINOR-18 | `MeterOwnershipTest` |
 | MINOR-24 | `FullTableRecoveryTest`, `EvictionTest` |
+
+## Segments, gates, two-way reservations and priorities
+
+| Test | Change | Verdict |
+|---|---|---|
+| `InstalledDelivery` | It excused a table miss at a removed link | Weaker, and it hid [WRONG-220](WRONG-220-removal-breaks-segments.md). The excuse is deleted |
+| `InstalledDelivery` | It excused every drop of a lower priority | Weaker. It now also needs a committed preemption of that reservation |
+| `InstalledDelivery`, `CorrectEgress`, `LinkCapacity`, `ForwardingCheck` | A gate counts as a drop, and its link carries nothing | The same conditions as for a drop rule. The gated link is unusable, and `BookedForwarding` is new |
+| `BandwidthScenarioTest` | The limits moved from the downlinks to the leader's connections | Another workload. The old one is back beside it, with its throughput and recovery assertions. Readiness under a saturated downlink is still not asserted |
+| `FullTableRecoveryTest`, `IdentifierReuseTest`, `TableLimitTest` | Pinned to per-hop paths | As strict for those. Segments, the default, have fewer cases: `PathFormTest`, `SharedRulesTest` and the seeds with small tables |
+| `FullTableRecoveryTest`, `Topologies` | Higher limits | By the new static rules, 4 and 2 per link |
+| `CablingTest` | Segments deliver across cables that are swapped between the same two switches | A weaker promise, which the docs state. The per-hop case is unchanged, and the case of a wrong switch is new |
+| `UnreachableSwitchTest`, `RestorationProgressTest`, `LegsTest`, `RemovalScenariosTest` | Gates replace the stop at the first hop and truncation | As strict for gates, but a weaker promise: behind a link that is up, an unreachable ingress now keeps its released traffic and bandwidth. The docs state it |
+| `FinalStateCheck` | The rule count of a switch is a range | Weaker: it can miss one orphan per `DOWN` reservation that ends there, plus one. `Convergence` is exact |
+| `Convergence.hasShortenedDetour` | It no longer needs a `DOWN` reservation | A wider excuse, which reoptimization needs. The path must still have improved |
+| `Convergence`, `ExactAdmission`, `TruthfulRefusals` | Both directions, preemptible bandwidth, probes of the lowest priority, a narrower excuse | As strict or stricter |
+| `Liveness` | It accepts `accept-disks` when half of the new members of a change are damaged | A wider excuse for a documented case. It was read, not rerun |
+| `SimulatedOperator` | It releases reservations until a removed link's static rules fit again | A smaller final workload, only after that refusal, which is correct |
+| `ViewEncodingTest` | A client timeout of 60 s instead of 10 s | Longer, but it tests neither a fault nor a latency |
+| `DatapathContract` (flow cache) | 2,000 instead of 200 kernel flows; it repeats a call until it is confirmed | The frames are checked as before, but one call no longer has to suffice, on either datapath |
+| `DatapathContract`, `testbed.py` | Larger socket buffers, results without standard error | Every frame must still arrive. A stall of the switch of more than 90 frames no longer shows as a loss |
+| `DatapathContract` (upgrades) | Pinned to per-hop paths | The old releases have no others |
+| `InventoryAgeTest`, `OwnershipManagerTest`, `MeterOwnershipTest`, `SwitchFaultTest` | Scoped waits, a takeover in 0.6 s instead of 4 s, unlisted foreign rules, a direction without shared rules | As strict or stricter |

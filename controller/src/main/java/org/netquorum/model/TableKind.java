@@ -17,8 +17,8 @@ public enum TableKind {
    */
   private static final int FIXED_RULE_COUNT = 9;
 
-  /** The probe rule, and the entry to the segment tables. */
-  private static final int RULES_PER_LINK = 2;
+  /** The gate and the entry to the segment tables, which outlive the removal of their link. */
+  private static final int LASTING_RULES_PER_LINK = 2;
 
   private final String attributeName;
 
@@ -36,9 +36,9 @@ public enum TableKind {
       return 0;
     }
     return FIXED_RULE_COUNT
-        + RULES_PER_LINK * inventory.getOutgoingLinks(switchIndex).length
-        // The gate of a link outlives its removal.
-        + inventory.getAllOutgoingLinks(switchIndex).length
+        // The probe rules.
+        + inventory.getOutgoingLinks(switchIndex).length
+        + LASTING_RULES_PER_LINK * inventory.getAllOutgoingLinks(switchIndex).length
         + SentinelBudget.countBookedEntries(inventory, switchIndex);
   }
 

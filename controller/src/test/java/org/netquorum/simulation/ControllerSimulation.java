@@ -283,8 +283,7 @@ public final class ControllerSimulation {
             new CatchUpFirst(deployment),
             new TruthfulRefusals(deployment, networkHistory),
             new CorrectEgress(deployment.getDataPlane()),
-            new InstalledDelivery(
-                deployment.getDataPlane(), history, networkHistory, deployment::getNanos))
+            new InstalledDelivery(deployment, history, networkHistory))
         .filter(isCheckerEnabled)
         .forEach(deployment::addObserver);
     connectSwitches();

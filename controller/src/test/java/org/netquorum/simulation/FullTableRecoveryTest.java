@@ -11,10 +11,14 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
+import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
@@ -324,6 +328,41 @@ class FullTableRecoveryTest {
       deployment.getEvents().runFor(10);
     }
     assertAllDeliverThroughY();
+  }
+
+  /** WRONG-220: the port of a removed link leads to the shared rules until its paths have left. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void removalDeliversThroughoutAndThenDeletesTheStaticRulesOfItsPorts(
+      boolean hasSegments, boolean removesSwitch) {
+    allowsSegments = hasSegments;
+    startCluster(/* isDeclared= */ false);
+    reservePaths(1);
+    Reservation installed = readReservations().getFirst();
+    // The move outlasts the periodic update of the static rules.
+    getSwitch("y").setSlowdown(75_000);
+    if (removesSwitch) {
+      deployment.startCall(
+          1,
+          InventoryServiceGrpc.getRemoveSwitchMethod(),
+          RemoveSwitchRequest.newBuilder().setId("x").build());
+    } else {
+      deployment.startCall(
+          1,
+          InventoryServiceGrpc.getRemoveLinkMethod(),
+          RemoveLinkRequest.newBuilder().setSwitch("a").setPort(1).build());
+    }
+    DataPlane dataPlane = deployment.getDataPlane();
+    for (int millis = 0; millis < 10_000; millis += 5) {
+      assertEquals(PacketTrace.Result.DELIVERED, dataPlane.tracePacket(installed).result());
+      deployment.getEvents().runFor(5);
+    }
+    assertAllDeliverThroughY();
+    assertEquals(
+        List.of(),
+        getSwitch("x").getTables().listAllRules().stream()
+            .filter(rule -> removesSwitch || rule.match().inPort() == 1)
+            .toList());
   }
 
   /** MINOR-24. */

@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.inventory.Inventory;
@@ -31,7 +32,7 @@ class StaticRuleBookingTest {
     Pipeline pipeline = Pipeline.forSwitch(dialect, 254, HandoffTable.DEFAULT);
     for (int switchIndex = 0; switchIndex < switches.size(); switchIndex++) {
       assertEquals(
-          StaticRules.compute(pipeline, inventory, switchIndex, List.of()).size()
+          StaticRules.compute(pipeline, inventory, switchIndex, List.of(), Set.of()).size()
               + 1
               + inventory.getOutgoingLinks(switchIndex).length
               + (dialect == Dialect.OPEN_VSWITCH ? 0 : ETHERNET_RULE_COUNT)

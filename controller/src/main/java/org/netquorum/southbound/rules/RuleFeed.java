@@ -52,6 +52,7 @@ public final class RuleFeed implements ReservationTable.Listener {
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
   private final TableRotation rotation;
   private final HopRuleFeed hops;
+  private final RemovedLinkFeed removedLinks;
 
   /** The owned switches whose tables are loaded. */
   private final SwitchSelection owned;
@@ -90,6 +91,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.switches = switches;
     this.inventoryListener = inventoryListener;
     hops = new HopRuleFeed(log, reservations, owners, toSwitchThread, switches);
+    removedLinks = new RemovedLinkFeed(reservations, owned, toSwitchThread, switches);
     rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
   }
 
@@ -115,6 +117,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
       updateOwnership(switchIndex);
     }
+    owned.switches.stream().forEach(removedLinks::updateSwitch);
   }
 
   private void updateOwnership(int switchIndex) {
@@ -171,6 +174,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     owned.setSelected(reservations.getInventory(), switchIndex, true);
     scanning.setSelected(reservations.getInventory(), switchIndex, false);
     unscanned.set(switchIndex);
+    removedLinks.updateSwitch(switchIndex);
     if (!reservations.getGates().isEmpty()) {
       sendGates(switchIndex);
     }
@@ -265,6 +269,10 @@ public final class RuleFeed implements ReservationTable.Listener {
   @Override
   public void onRecordChanged(RecordChange change) {
     sendChanges(change, owned);
+    EncodedRecord before = change.getBefore();
+    if (before != null) {
+      removedLinks.onRecordReplaced(before);
+    }
   }
 
   private void sendChanges(RecordChange change, SwitchSelection selection) {

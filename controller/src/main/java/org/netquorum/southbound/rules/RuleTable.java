@@ -65,6 +65,7 @@ public final class RuleTable {
 
   private List<FlowRule> temporaryRules = List.of();
   private List<Gate> gates = List.of();
+  private Set<Integer> unusedLinks = Set.of();
   private long graphRevision;
 
   public RuleTable(int switchIndex, SwitchContext context) {
@@ -199,7 +200,8 @@ public final class RuleTable {
     Inventory inventory = context.inventory().get();
     graphRevision = inventory.getGraphRevision();
     List<FlowRule> rules =
-        new ArrayList<>(StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules));
+        new ArrayList<>(
+            StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules, unusedLinks));
     rules.addAll(temporaryRules);
     getGates().createRules().stream()
         .filter(gate ->
@@ -218,6 +220,18 @@ public final class RuleTable {
       if (affectsIngresses) {
         ingresses.values().forEach(this::enqueue);
       }
+    }
+  }
+
+  /**
+   * {@code links} are the removed incoming links that no path crosses. The inventory can show a
+   * removal before this call, so a link counts as used until it is named here.
+   */
+  void setUnusedLinks(Set<Integer> links) {
+    boolean isChanged = !links.equals(unusedLinks);
+    unusedLinks = links;
+    if (isChanged && attachment != null) {
+      updateStaticRules().forEach(this::enqueue);
     }
   }
 

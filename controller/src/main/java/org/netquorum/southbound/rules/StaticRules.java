@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.southbound.foreign.ForeignRules;
@@ -18,11 +19,23 @@ import org.netquorum.southbound.probe.ProbeRules;
 public final class StaticRules {
   private StaticRules() {}
 
-  /** {@code listedRules} must include the switch's foreign rules and its rules of revision 0. */
+  /**
+   * {@code listedRules} must include the switch's foreign rules and its rules of revision 0. A
+   * removed incoming link keeps its segment entry unless it is in {@code unusedLinks}, and a
+   * removed switch keeps its rules while it has such a link.
+   */
   public static List<FlowRule> compute(
-      Pipeline pipeline, Inventory inventory, int switchIndex, List<FlowRule> listedRules) {
+      Pipeline pipeline,
+      Inventory inventory,
+      int switchIndex,
+      List<FlowRule> listedRules,
+      Set<Integer> unusedLinks) {
     ForeignRules foreign = new ForeignRules(pipeline, listedRules);
-    boolean isRemoved = inventory.isSwitchRemoved(switchIndex);
+    int[] usedRemovedLinks =
+        Arrays.stream(inventory.getAllOutgoingLinks(switchIndex))
+            .filter(link -> inventory.isLinkRemoved(link) && !unusedLinks.contains(link ^ 1))
+            .toArray();
+    boolean isRemoved = inventory.isSwitchRemoved(switchIndex) && usedRemovedLinks.length == 0;
     if (isRemoved && foreign.listHandoffTable().isEmpty()) {
       return List.of();
     }
@@ -34,8 +47,11 @@ public final class StaticRules {
               .map(FlowRule::getKey)
               .collect(Collectors.toSet());
       int[] linkPorts =
-          Arrays.stream(inventory.getOutgoingLinks(switchIndex))
+          IntStream.concat(
+                  Arrays.stream(inventory.getOutgoingLinks(switchIndex)),
+                  Arrays.stream(usedRemovedLinks))
               .map(inventory::getSourcePort)
+              .distinct()
               .toArray();
       Stream.concat(
               ProbeRules.compute(pipeline, inventory, switchIndex).stream(),

@@ -122,6 +122,16 @@ class BandwidthScenarioTest {
   }
 
   @Test
+  void followerWithASaturatedDownlinkCatchesUpAfterTheLoad() {
+    Scenario scenario = createScenario(3);
+    scenario.network.limitDownlink(2, 4);
+    scenario.network.limitDownlink(3, 2);
+    assertTrue(runLoad(scenario, 5, 20_000) > 800, "the majority lost throughput");
+    scenario.runFor(30_000);
+    assertEquals(scenario.write(1), scenario.read(3));
+  }
+
+  @Test
   void followerCatchesUpFromItsOwnRegion() {
     Scenario scenario = createScenario(3);
     scenario.getController(3).killProcess();

@@ -20,11 +20,17 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.ControllerHost;
 import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.DeploymentObserver;
 import org.netquorum.simulation.PacketTrace;
+import org.netquorum.simulation.SimulatedDeployment;
 import org.netquorum.simulation.SimulatedSwitch;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.Pipeline;
@@ -32,8 +38,9 @@ import org.netquorum.southbound.openflow.Pipeline;
 /**
  * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and
  * rate, and from then on every switch command keeps the packets flowing, through all moves and
- * resizes. Only a release, a failed link, a switch without power or a full table that refuses the
- * drop rule of a narrower match interrupts them. After a confirmed release they never flow again.
+ * resizes. Only a release, a preemption, a failed link, a switch without power or a full table that
+ * refuses the drop rule of a narrower match interrupts them. After a confirmed release they never
+ * flow again.
  */
 public final class InstalledDelivery implements DeploymentObserver {
   /**
@@ -70,18 +77,34 @@ public final class InstalledDelivery implements DeploymentObserver {
   /** When delivery last resumed. An earlier refusal permits no drop. */
   private final Map<DirectionKey, Long> resumptionNanos = new HashMap<>();
 
+  /** By {@code max_delay_us}: the bodies that a committed decision has preempted. */
+  private final Set<Long> preempted = new HashSet<>();
+
   /** Of all reserves so far. Only a reservation of a lower priority may be preempted. */
   private int highestPriority = DemandOptions.LOWEST_PRIORITY;
 
   public InstalledDelivery(
-      DataPlane dataPlane,
-      ReservationHistory history,
-      NetworkHistory networkHistory,
-      LongSupplier nanoClock) {
-    this.dataPlane = dataPlane;
+      SimulatedDeployment deployment, ReservationHistory history, NetworkHistory networkHistory) {
+    dataPlane = deployment.getDataPlane();
     this.history = history;
     this.networkHistory = networkHistory;
-    this.nanoClock = nanoClock;
+    nanoClock = deployment::getNanos;
+    deployment.getHosts().forEach(this::onProcessStarted);
+  }
+
+  @Override
+  public void onProcessStarted(ControllerHost host) {
+    var listener =
+        new ReservationTable.Listener() {
+          @Override
+          public void onRecordChanged(RecordChange change) {
+            EncodedRecord record = change.getAfter();
+            if (record != null && record.getDownReason() == DownReason.PREEMPTED) {
+              preempted.add(record.decodeDemand().maxDelayMicros());
+            }
+          }
+        };
+    host.getAssembly().getReservations().addListener(listener);
   }
 
   @Override
@@ -199,12 +222,12 @@ public final class InstalledDelivery implements DeploymentObserver {
     InvariantViolation.check(
         isDelivered
             || (trace.result() == PacketTrace.Result.DROP_RULE
-                && reservation.getPriority() > highestPriority)
+                && reservation.getPriority() > highestPriority
+                && preempted.contains(reservation.getMaxDelayUs()))
             || hasLostTables(
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
                 && hasLostTables(trace.lastSwitch(), entry.firstReserve()))
-            || (trace.result() == PacketTrace.Result.TABLE_MISS && endsAtRemovedLink(trace))
             || ((trace.result() == PacketTrace.Result.DROP_RULE
                     || trace.result() == PacketTrace.Result.GATED)
                 && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS))
@@ -218,12 +241,6 @@ public final class InstalledDelivery implements DeploymentObserver {
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
                 .formatted(reservation.getId(), reservation.getRevision(), trace));
-  }
-
-  /** Only the port of a link leads to the shared rules. */
-  private boolean endsAtRemovedLink(PacketTrace trace) {
-    return !trace.directions().isEmpty()
-        && networkHistory.mayHaveBeenRemoved(trace.directions().getLast() / 2);
   }
 
   private boolean hasLostTables(int switchIndex, ClientCall<?, ?> firstReserve) {
