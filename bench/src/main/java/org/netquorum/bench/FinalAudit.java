@@ -13,6 +13,8 @@ import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.EmulatorStatus;
+import org.netquorum.emulator.wire.Event;
+import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.SwitchTables;
 import org.netquorum.emulator.wire.Trace;
@@ -50,6 +52,7 @@ final class FinalAudit {
   private final NetquorumClient client;
   private final NetworkIndex network;
   private final EmulatorClient emulators;
+  private final EmulatorClient.EventCursor ingressEvents;
   private final HistoryFile history;
   private final List<Entry.Builder> auditEntries = new ArrayList<>();
   private final Footer.Builder footer = Footer.newBuilder();
@@ -61,6 +64,7 @@ final class FinalAudit {
     this.client = client;
     this.network = network;
     this.emulators = emulators;
+    ingressEvents = emulators.openEventCursor(EventLog.INGRESS_RULES);
     this.history = history;
   }
 
@@ -72,6 +76,7 @@ final class FinalAudit {
     long deadlineMicros = MicrosClock.getMicros() + SETTLE_TIMEOUT_MICROS;
     List<Long> previous = List.of();
     long changeMicros = 0;
+    ingressEvents.skipToEnd();
     while (MicrosClock.getMicros() < deadlineMicros) {
       ClusterStatus status = client.getStatus();
       if (status.getReady()) {
@@ -84,7 +89,7 @@ final class FinalAudit {
                 switches.getRuleCount(),
                 switches.getGateCount(),
                 switches.getMeterCount());
-        if (!counts.equals(previous)) {
+        if (hasIngressChanged() || !counts.equals(previous)) {
           previous = counts;
           changeMicros = MicrosClock.getMicros();
         }
@@ -111,13 +116,23 @@ final class FinalAudit {
       auditStartMicros = MicrosClock.getMicros();
       readBookingsAndSwitches(before);
       listing = listReservations();
-      footer.setSettled(listing.rows().equals(before.rows()));
+      footer.setSettled(!hasIngressChanged() && listing.rows().equals(before.rows()));
       if (footer.getSettled() || MicrosClock.getMicros() > deadlineMicros) {
         break;
       }
       waitUntilIdle();
     }
     return listing.rows().keySet();
+  }
+
+  /**
+   * Returns whether an ingress rule has changed since the last call. A move onto existing segments
+   * changes no count until its old rules are deleted.
+   */
+  private boolean hasIngressChanged() {
+    List<Event> events = new ArrayList<>();
+    ingressEvents.readEvents(events::add);
+    return !events.isEmpty();
   }
 
   private Listing listReservations() {
