@@ -19,7 +19,7 @@ The same seed on the same controller code passes with the new operator.
 ## Only a `DOWN` reservation ends a detour
 
 Of 267 runs over the seven variants, 3 failed `ExactAdmission`, with `a link read shows the booking of a confirmed release` or an unexpected `NO_CAPACITY`. The message suggested a leaked booking.
-The trace showed a move of another reservation during the probes, 17 s after the faults had ended. The checker already started its probes again after such a move, but only if some reservation was `DOWN`,
+The trace showed a move of another reservation during the probes. The checker already started its probes again after such a move, but only if some reservation was `DOWN`,
 which used to be the only reason for one. Paths now also return after a repair, and to fewer hops at the same delay.
 
 The probes now start again if a path has improved in the order (delay, hops). That order is finite, so the last round of probes runs on constant bookings and must be exact.
