@@ -33,3 +33,8 @@ A move must lower (drains, delay, hops) in that order, so moves end. "Clearly be
 A link now has to be up for 15 to 30 s. Two generations of a bit set hold that, so a storm costs no time per link and call.
 
 **Pacing.** All controllers together start 2,000 moves per second, the rate of one switch, so even a drain whose paths share an ingress builds no queue there.
+
+## On a cluster
+
+One run, 600 switches, 20,000 reservations, 3 controllers on busy cores. The drain of the busiest switch moved 5,684 of its 5,791 reservations within 10 polls of half a second, and listed 107 as blocked.
+After its end, 378 paths were over 12% longer than before, and none 57 s later. About 5,000 stayed on detours that are not clearly worse.
