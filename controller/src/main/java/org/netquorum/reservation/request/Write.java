@@ -86,6 +86,7 @@ final class Write implements ProposalTracker.Proposer {
 
   private Phase phase = Phase.QUEUED;
   private @Nullable Demand demand;
+  private long proposalNanos;
 
   /** The result of the last search that was proposed. */
   private @Nullable Plan proposedPlan;
@@ -426,6 +427,7 @@ final class Write implements ProposalTracker.Proposer {
   private void proposeAttempt(Request.Builder attempt) {
     attempts.startAttempt(attempt.build());
     phase = Phase.PROPOSED;
+    proposalNanos = context.stateThread().getNanos();
     permit.resumeSlot();
     attempts.sendCopy(this);
   }
@@ -463,7 +465,7 @@ final class Write implements ProposalTracker.Proposer {
       if (request.isDryRun()) {
         reply.sendPreview(Objects.requireNonNull(demand), proposedPlan);
       } else {
-        reply.sendResult(demand);
+        reply.sendResult(demand, proposalNanos);
       }
     } else if (outcome.isFinal()) {
       phase = Phase.DECIDED;

@@ -12,6 +12,7 @@ import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathResult;
+import org.netquorum.runtime.PathStage;
 
 /**
  * The reply to one write. It states only what the log holds, is sent once that is visible, and ends
@@ -26,6 +27,7 @@ final class WriteReply {
   private final WriteRequest request;
   private final WriteKeys keys;
   private final WritePermit permit;
+  private final long arrivalNanos;
   private final long installDeadlineNanos;
   private final CompletableFuture<Optional<ReservationView>> future;
 
@@ -43,6 +45,7 @@ final class WriteReply {
     this.keys = keys;
     this.permit = permit;
     this.future = future;
+    this.arrivalNanos = arrivalNanos;
     state = context.state();
     installDeadlineNanos = arrivalNanos + INSTALL_TIMEOUT_NANOS;
   }
@@ -60,8 +63,9 @@ final class WriteReply {
    * Answers the applied write whose decision is being applied.
    *
    * @param demand that of a reserve
+   * @param proposalNanos when the decided attempt started
    */
-  void sendResult(@Nullable Demand demand) {
+  void sendResult(@Nullable Demand demand, long proposalNanos) {
     long index = state.getLastIndex();
     // In a retry, the outcome is that of an earlier decision.
     long outcomeSequence = state.getOutcomeSequence(keys.historyKey(), keys.idKey());
@@ -77,7 +81,17 @@ final class WriteReply {
     } else if (record == null || isReleased) {
       sendView(null, index);
     } else {
+      logStages(record.slot(), proposalNanos);
       awaitInstallation(record, index);
+    }
+  }
+
+  private void logStages(int slot, long proposalNanos) {
+    if (PathStage.isSampled(slot) && request.waitsForInstall()) {
+      long nowNanos = context.stateThread().getNanos();
+      PathStage.RECEIVED.log(slot, nowNanos - arrivalNanos);
+      PathStage.PROPOSED.log(slot, nowNanos - proposalNanos);
+      future.thenRun(() -> PathStage.REPLIED.log(slot));
     }
   }
 

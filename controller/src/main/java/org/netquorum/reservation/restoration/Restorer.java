@@ -38,6 +38,7 @@ import org.netquorum.reservation.wire.Restore;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.InFlightWindow;
 import org.netquorum.runtime.Job;
+import org.netquorum.runtime.PathStage;
 import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
@@ -162,6 +163,9 @@ public final class Restorer
   public void addAffected(ReservationRecord record) {
     if (!proposalsBySlot.containsKey(record.slot())) {
       RestorationAction action = pathHealth.selectAction(record);
+      if (action.kind() == Kind.RESTORE) {
+        PathStage.DETECTED.log(record.slot());
+      }
       // Records with the same failed link, or else the same source, tend to fail alike.
       int group =
           action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
@@ -482,6 +486,7 @@ public final class Restorer
         continue;
       }
       restore.addChanges(change);
+      PathStage.PROPOSED.log(slot);
       endInstallation(slot, /* isCompleted= */ false);
       expiredSlots.clear(slot);
       batch.undecidedRevisionsBySlot.put(slot, change.getExpectedRevision());

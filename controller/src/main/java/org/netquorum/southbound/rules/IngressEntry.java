@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.runtime.PathStage;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
@@ -189,18 +190,23 @@ final class IngressEntry extends RuleEntry {
   DesiredState update() {
     IngressState state = collectState();
     for (ReservationRecord record : records) {
+      if (state.hops() == HopStatus.CONFIRMED && !record.isConfirmed()) {
+        PathStage.HOPS_CONFIRMED.log(record.slot());
+      }
       if (!record.isConfirmed()
           && !awaitsObsoleteRule(record)
           && state.isReflected(record)
           && reportedSlots.add(record.slot())) {
+        PathStage.WRITTEN.log(record.slot());
         InstallListener listener = getContext().installListener();
         table
             .getRevalidations()
             .runAfterChange(
                 changeNumber,
-                () ->
-                    listener.onIngressConfirmed(
-                        record.slot(), record.getRole(), record.revision()));
+                () -> {
+                  PathStage.REVALIDATED.log(record.slot());
+                  listener.onIngressConfirmed(record.slot(), record.getRole(), record.revision());
+                });
       }
     }
     if (state.overlaps().hasRefusedNarrower() || state.hops() == HopStatus.OVERDUE) {

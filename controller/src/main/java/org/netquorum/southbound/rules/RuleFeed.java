@@ -26,6 +26,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
 import org.netquorum.model.StateClass;
+import org.netquorum.runtime.PathStage;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.RuleId;
@@ -306,6 +307,9 @@ public final class RuleFeed implements ReservationTable.Listener {
 
   /** {@code record} is one direction of a reservation. */
   private void sendIngress(ReservationRecord record) {
+    if (!record.isConfirmed()) {
+      PathStage.APPLIED.log(record.slot());
+    }
     awaitVisibility(record.modifiedIndex());
     PathVersion path = record.getCurrentPath();
     if (path != null && path.revision() > record.confirmedRevision()) {
