@@ -12,11 +12,11 @@ import unittest
 import unittest.mock
 
 from reference import coordination, host, report, sampling
-from reference.plan import BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
+from reference.plan import FAULTS, BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
 
 BENCHMARKS = pathlib.Path(__file__).resolve().parent
 HOSTS = [Host("127.0.0.1", "seattle", 1, 1, 1), Host("127.0.0.2", "los-angeles", 1, 1, 2)]
-PLAN = Plan(HOSTS, [Phase("first", 10, 900), Phase("second", 10, 1800, "fail_switch")], 300, 1, "secret")
+PLAN = Plan(HOSTS, [Phase("first", 10, 900), Phase("second", 10, 1800, "fail_switch")], 300, 2000, 1, "secret")
 
 
 class PlanTest(unittest.TestCase):
@@ -32,14 +32,19 @@ class PlanTest(unittest.TestCase):
             with self.subTest(message), self.assertRaisesRegex(BenchmarkError, message):
                 create_value()
 
-    def test_default_phases_contain_every_fault(self):
-        phases = read_records(BENCHMARKS / "reference" / "phases.json", Phase)
-        self.assertEqual({None, "kill_leader", "transfer_leadership", "fail_switch", "partition"}, {phase.fault for phase in phases})
+    def test_phase_files_contain_every_fault(self):
+        phases = [phase for path in (BENCHMARKS / "reference").glob("*phases.json") for phase in read_records(path, Phase)]
+        self.assertEqual({None, *FAULTS}, {phase.fault for phase in phases})
+
+    def test_region_fault_selects_all_controllers_of_the_leaders_region(self):
+        plan = dataclasses.replace(PLAN, hosts=[*HOSTS, Host("127.0.0.3", "seattle", 1)])
+        self.assertEqual([["c1", "c3"], ["c2"]], [plan.select_region("c3"), plan.select_region("c2")])
 
     def test_generators_of_a_region_divide_its_load(self):
         self.assertIn("--phase=name=first,duration=10,flaps=0,rate=500.000", host.create_bench_arguments(PLAN, "g1"))
         arguments = host.create_bench_arguments(PLAN, "g3")
         self.assertIn("--phase=name=first,duration=10,flaps=0,rate=250.000", arguments)
+        self.assertIn("--preload=500", arguments)
         self.assertIn("--fail=12000-18000=busiest-switch", arguments)
 
     def test_partition_cuts_off_20_of_48_with_the_leader(self):

@@ -14,7 +14,7 @@ import time
 
 from .plan import COORDINATOR_PORT, BenchmarkError, Plan
 
-TIMEOUT_SECONDS = 300
+TIMEOUT_SECONDS = 600
 # A barrier returns a time that is this far in the future, so that every host learns it beforehand.
 START_DELAY_SECONDS = 1
 CLOCK_PROBE_COUNT = 12

@@ -13,10 +13,9 @@ from collections.abc import Callable
 
 from . import sampling
 from .coordination import TIMEOUT_SECONDS, CoordinatorClient, CoordinatorServer
-from .plan import WRITE_SHARE, BenchmarkError, Host, Phase, Plan, read_json, read_plan, run_netquorum, write_json
+from .plan import LAUNCHER, WRITE_SHARE, BenchmarkError, Host, Phase, Plan, read_json, read_plan, run_netquorum, write_json
 from .processes import ControllerClient, ProcessGroup
 
-RESERVATIONS_PER_SWITCH = 200_000 / 30_000
 # Every host reads the leader this long before a fault, so that the successor does not inject it too.
 LEADER_LOOKUP_SECONDS = 1
 FIREWALL_TABLE = "inet netquorum_benchmark"
@@ -29,12 +28,12 @@ def create_bench_arguments(plan: Plan, generator_id: str) -> list[str]:
     regions = [host.region for host in generators.values()]
     share = 1 / len(set(regions)) / regions.count(region)
     arguments = [f"--shard={generator_id[1:]}/{len(generators)}", f"--regions={region}", f"--id-prefix={generator_id}-",
-                 f"--seed={plan.seed}", f"--preload={round(plan.switch_count * RESERVATIONS_PER_SWITCH * share)}",
-                 "--warm-up=0", "--max-in-flight=50000"]
+                 f"--seed={plan.seed}", f"--preload={round(plan.reservation_count * share)}",
+                 "--warm-up=0", "--max-in-flight=50000", f"--rule-limit={plan.rule_changes_per_second}"]
     for start_seconds, phase in plan.get_schedule():
         arguments.append(f"--phase=name={phase.name},duration={phase.seconds},flaps={phase.flaps_per_second},"
                          f"rate={phase.writes_per_second / WRITE_SHARE * share:.3f}")
-        if phase.fault == "fail_switch":
+        if phase.fault in ("fail_switch", "fail_switch_and_region"):
             arguments.append(f"--fail={(start_seconds + phase.fault_at_seconds) * 1000:.0f}-"
                              f"{(start_seconds + phase.fault_until_seconds) * 1000:.0f}=busiest-switch")
     return arguments
@@ -163,6 +162,31 @@ class HostRun:
             raise
         return True
 
+    def restart_controller(self, phase: Phase, event: str, restart_seconds: float) -> None:
+        """Kills the controller now, starts it at `restart_seconds`, and waits until it is ready."""
+        self.record_event(phase, event)
+        self.group.kill_process(self.controller_id)
+        if event == "wipe_follower":
+            for path in (self.work_directory / self.controller_id / "data").iterdir():
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        self.sleep_until(restart_seconds)
+        self.record_event(phase, "restart")
+        self.start_controller()
+        self.wait_until("the restarted controller is ready", lambda: self.client.fetch_status().get("ready"))
+        self.record_event(phase, "ready")
+
+    def run_commands(self, start_seconds: int, phase: Phase) -> None:
+        """Runs and times the commands of `phase` in sequence. Their standard output is discarded."""
+        self.sleep_until(start_seconds)
+        for arguments in phase.commands:
+            start_time = time.time()
+            result = subprocess.run([LAUNCHER, *arguments, "--directory", self.directory], cwd=self.work_directory, text=True,
+                                    stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, timeout=TIMEOUT_SECONDS)
+            self.record["events"].append({"phase": phase.name, "event": "command", "epoch_ms": round(start_time * 1000),
+                                          "target": f"{' '.join(arguments)}: {time.time() - start_time:.2f} s"})
+            if result.returncode != 0:
+                self.record["errors"].append(f"netquorum {' '.join(arguments)} exited with {result.returncode}: {result.stderr.strip()}")
+
     def inject_fault(self, start_seconds: int, phase: Phase) -> None:
         """Injects the fault of `phase` if it concerns this host's controller."""
         self.sleep_until(start_seconds + phase.fault_at_seconds - LEADER_LOOKUP_SECONDS)
@@ -173,13 +197,11 @@ class HostRun:
         self.sleep_until(start_seconds + phase.fault_at_seconds)
         end_seconds = start_seconds + phase.fault_until_seconds
         if phase.fault == "kill_leader" and leader_id == self.controller_id:
-            self.record_event(phase, "kill_leader")
-            self.group.kill_process(self.controller_id)
-            self.sleep_until(end_seconds)
-            self.record_event(phase, "restart")
-            self.start_controller()
-            self.wait_until("the restarted controller is ready", lambda: self.client.fetch_status().get("ready"))
-            self.record_event(phase, "ready")
+            self.restart_controller(phase, "kill_leader", end_seconds)
+        elif phase.fault == "fail_switch_and_region" and leader_id and self.controller_id in self.plan.select_region(leader_id):
+            self.restart_controller(phase, "kill", end_seconds)
+        elif phase.fault == "wipe_follower" and leader_id and self.controller_id == self.plan.select_follower(leader_id):
+            self.restart_controller(phase, "wipe_follower", end_seconds)
         elif phase.fault == "transfer_leadership" and leader_id == self.controller_id:
             self.record_event(phase, "transfer_leadership")
             self.wait_until("the drain is accepted", self.try_drain)
@@ -200,8 +222,7 @@ class HostRun:
         """Starts a flight recording in the leader and in the controller that is half the list away from it."""
         self.sleep_until(start_seconds)
         leader_id = self.client.fetch_status().get("leader")
-        ids = list(self.plan.controllers)
-        if leader_id and self.controller_id in (leader_id, ids[ids.index(leader_id) - len(ids) // 2]):
+        if leader_id and self.controller_id in (leader_id, self.plan.select_follower(leader_id)):
             pid = self.group.get_pids()[self.controller_id]
             run_tool(pathlib.Path(os.readlink(f"/proc/{pid}/exe")).with_name("jcmd"), pid, "JFR.start", "settings=profile",
                      f"duration={max(1, phase.seconds - 3)}s", f"filename={phase.name}-{self.controller_id}.jfr")
@@ -234,6 +255,8 @@ class HostRun:
         schedule = self.plan.get_schedule() if self.controller_id else []
         tasks = [(self.inject_fault, *entry) for entry in schedule if entry[1].fault]
         tasks += [(self.record_profile, *entry) for entry in schedule if entry[1].profile]
+        if self.host == self.plan.coordinator:
+            tasks += [(self.run_commands, *entry) for entry in self.plan.get_schedule() if entry[1].commands]
         with concurrent.futures.ThreadPoolExecutor(len(tasks) + 1) as pool:
             futures = [pool.submit(*task) for task in tasks]
             try:

@@ -10,11 +10,12 @@ import shutil
 import subprocess
 
 LAUNCHER = pathlib.Path(__file__).resolve().parents[2] / "bin" / "netquorum"
-FAULTS = ("kill_leader", "transfer_leadership", "fail_switch", "partition")
+FAULTS = ("kill_leader", "transfer_leadership", "fail_switch", "fail_switch_and_region", "partition", "wipe_follower")
 FIRST_EMULATOR_PORT = 7600
 COORDINATOR_PORT = 7399
 # The share of reserves, resizes and releases in the default --mix of bench.
 WRITE_SHARE = 0.9
+RESERVATIONS_PER_SWITCH = 200_000 / 30_000
 
 
 class BenchmarkError(Exception):
@@ -50,6 +51,7 @@ class Phase:
     fault_until_seconds: float = 8
     flaps_per_second: int = 0
     profile: bool = False
+    commands: list[list[str]] = dataclasses.field(default_factory=list)
 
     def __post_init__(self) -> None:
         if not re.fullmatch(r"[\w-]+", self.name):
@@ -71,8 +73,10 @@ class Plan:
     hosts: list[Host]
     phases: list[Phase]
     switch_count: int
+    reservation_count: int
     seed: int
     secret: str
+    rule_changes_per_second: int = 0
 
     def __post_init__(self) -> None:
         for label, names in [("host address", [host.address for host in self.hosts]),
@@ -113,6 +117,16 @@ class Plan:
         """Returns each phase with its start, in seconds from the start of the first."""
         return list(zip(itertools.accumulate((phase.seconds for phase in self.phases), initial=0), self.phases))
 
+    def select_region(self, leader_id: str) -> list[str]:
+        """Returns the controllers of the leader's region."""
+        return [controller_id for controller_id, host in self.controllers.items()
+                if host.region == self.controllers[leader_id].region]
+
+    def select_follower(self, leader_id: str) -> str:
+        """Returns the controller that is half the list away from the leader."""
+        ids = list(self.controllers)
+        return ids[ids.index(leader_id) - len(ids) // 2]
+
     def select_minority(self, leader_id: str) -> list[str]:
         """Returns the controllers that a partition cuts off: 5/12 of all, from the leader on."""
         ids = list(self.controllers)
@@ -150,9 +164,12 @@ def run_netquorum(*arguments: object) -> None:
 
 
 def prepare_directory(directory: pathlib.Path, hosts: list[Host], phases: list[Phase],
-                      switch_count: int, shape: str, seed: int) -> None:
+                      switch_count: int, reservation_count: int | None, shape: str, seed: int,
+                      rule_changes_per_second: int) -> None:
     """Writes the plan, the topology, the credentials and cluster.json to the new `directory`."""
-    plan = Plan(hosts, phases, switch_count, seed, secrets.token_hex(16))
+    if reservation_count is None:
+        reservation_count = round(switch_count * RESERVATIONS_PER_SWITCH)
+    plan = Plan(hosts, phases, switch_count, reservation_count, seed, secrets.token_hex(16), rule_changes_per_second)
     directory.mkdir(mode=0o700, parents=True)
     run_netquorum("topology", "generate", directory / "network.json", "--switches", switch_count,
                   "--shape", shape, "--seed", seed, "--regions", len(plan.regions))

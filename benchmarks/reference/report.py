@@ -121,11 +121,19 @@ class Results:
             if report["origin_epoch_ms"] != self.origin_millis:
                 errors.append(f"{generator_id} started {report['origin_epoch_ms'] - self.origin_millis} ms after g1")
         for phase in phases:
-            expected_count = len(self.plan.select_minority("c1")) if phase["fault"] == "partition" else 1
-            actual_count = sum(event["event"] == phase["fault"] for event in phase["events"])
-            if phase["fault"] and actual_count != expected_count:
-                errors.append(f"phase {phase['name']}: {phase['fault']} had {actual_count} targets, expected {expected_count}")
+            for name, expected_count in self.count_expected_events(phase).items():
+                actual_count = sum(event["event"] == name for event in phase["events"])
+                if actual_count != expected_count:
+                    errors.append(f"phase {phase['name']}: {name} had {actual_count} targets, expected {expected_count}")
         return errors
+
+    def count_expected_events(self, phase: dict) -> dict[str, int]:
+        if phase["fault"] == "fail_switch_and_region":
+            killed_id = next((event["target"] for event in phase["events"] if event["event"] == "kill"), "c1")
+            return {"fail_switch": 1, "kill": len(self.plan.select_region(killed_id))}
+        if phase["fault"] == "partition":
+            return {"partition": len(self.plan.select_minority("c1"))}
+        return {phase["fault"]: 1} if phase["fault"] else {}
 
     def create_report(self) -> dict:
         phases = [self.merge_phase(index, *entry) for index, entry in enumerate(self.plan.get_schedule())]

@@ -110,7 +110,12 @@ public final class BenchRun {
       }
       WorkloadGenerator generator =
           new WorkloadGenerator(
-              run.network, workloadOptions, clients.getRegions(), existingIds, run.runName);
+              run.network,
+              workloadOptions,
+              run.shard,
+              clients.getRegions(),
+              existingIds,
+              run.runName);
       progress.accept(
           "%,d reservations exist; mean bandwidth %.0f Mbit/s"
               .formatted(existingIds.size(), generator.getMeanBandwidthMbps()));

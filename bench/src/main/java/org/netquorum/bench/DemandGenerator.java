@@ -31,7 +31,8 @@ final class DemandGenerator {
   private final double bidirectionalShare;
   private final double meanBandwidthMbps;
 
-  DemandGenerator(NetworkIndex network, WorkloadOptions options, RandomGenerator random) {
+  DemandGenerator(
+      NetworkIndex network, WorkloadOptions options, Shard shard, RandomGenerator random) {
     if (network.getDirectionCount() == 0) {
       throw new IllegalArgumentException("the topology has no links");
     }
@@ -60,7 +61,8 @@ final class DemandGenerator {
             ? options.meanBandwidthMbps
             : computeMeanBandwidth(
                 Math.max(
-                    options.getPreloadCount(network), WorkloadOptions.getReferenceCount(network)));
+                    options.getPreloadCount(network) * shard.count(),
+                    WorkloadOptions.getReferenceCount(network)));
   }
 
   private double computeMeanBandwidth(int reservationCount) {

@@ -26,6 +26,7 @@ final class Dispatcher {
   private static final long TICK_MICROS = 500;
 
   private static final int MIN_PRELOAD_WINDOW = 1024;
+  private static final int MAX_PRELOAD_WINDOW = 4096;
 
   /** The window divided by the latency bounds the preload rate, so a large network needs more. */
   private static final int SWITCHES_PER_PRELOAD_REQUEST = 7;
@@ -66,7 +67,9 @@ final class Dispatcher {
 
   /** Runs the untimed operations in a closed loop. */
   void runPreload(int switchCount, Consumer<String> progress) {
-    int window = Math.max(MIN_PRELOAD_WINDOW, switchCount / SWITCHES_PER_PRELOAD_REQUEST);
+    int window =
+        Math.clamp(
+            switchCount / SWITCHES_PER_PRELOAD_REQUEST, MIN_PRELOAD_WINDOW, MAX_PRELOAD_WINDOW);
     long reportMicros = MicrosClock.getMicros() + PROGRESS_INTERVAL_MICROS;
     lastAnswerMicros = MicrosClock.getMicros();
     while (true) {

@@ -37,7 +37,7 @@ public final class TraceExporter {
     this.admission = admission;
     List<String> regions =
         network.getTopology().getNodesList().stream().map(Node::getRegion).distinct().toList();
-    generator = new WorkloadGenerator(network, options, regions, List.of(), "");
+    generator = new WorkloadGenerator(network, options, Shard.ONLY, regions, List.of(), "");
   }
 
   /**

@@ -45,6 +45,7 @@ final class WorkloadGenerator implements Workload {
   WorkloadGenerator(
       NetworkIndex network,
       WorkloadOptions options,
+      Shard shard,
       List<String> regions,
       List<String> existingIds,
       String runName) {
@@ -52,7 +53,7 @@ final class WorkloadGenerator implements Workload {
     this.regions = options.selectRegions(regions);
     phases = options.parsePhases();
     random = new SplittableRandom(options.seed * 31 + options.idPrefix.hashCode());
-    demands = new DemandGenerator(network, options, random);
+    demands = new DemandGenerator(network, options, shard, random);
     newIdPrefix = options.idPrefix + runName;
     warmUpMicros = Math.round(options.warmUpSeconds * 1e6);
     preloadCount = options.getPreloadCount(network);
