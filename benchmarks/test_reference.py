@@ -11,8 +11,13 @@ import threading
 import unittest
 import unittest.mock
 
+<<<<<<< Updated upstream
 from reference import coordination, host, report, sampling
 from reference.plan import FAULTS, BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
+=======
+from reference import breakdown, coordination, host, report, sampling
+from reference.plan import BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
+>>>>>>> Stashed changes
 
 BENCHMARKS = pathlib.Path(__file__).resolve().parent
 HOSTS = [Host("127.0.0.1", "seattle", 1, 1, 1), Host("127.0.0.2", "los-angeles", 1, 1, 2)]
@@ -82,6 +87,19 @@ class ReportTest(unittest.TestCase):
         before = {"pid": 1, "cpu_seconds": 50, "threads": {"7": ("state", 40)}}
         after = {"pid": 2, "cpu_seconds": 5, "threads": {"7": ("state", 2)}}
         self.assertEqual({"cores": 0.5, "thread_cores": [("state", 0.2)]}, sampling.compute_process_usage(before, after, 10))
+
+
+class BreakdownTest(unittest.TestCase):
+    def test_age_moves_an_event_back(self):
+        self.assertEqual([(26, breakdown.Event(1.25, "RECEIVED", "c1"))], breakdown.parse_events(
+            "1970-01-01T00:00:01.000Z INFO Readiness - ready\n"
+            "1970-01-01T00:00:01.500Z DEBUG PathStage - RECEIVED slot=26 age_us=250000\n", "c1"))
+
+    def test_repeated_detection_belongs_to_the_unfinished_restoration(self):
+        stages = ["WRITTEN", "RECEIVED", "WRITTEN", "DETECTED", "PROPOSED", "DETECTED", "PROPOSED", "WRITTEN", "DETECTED"]
+        traces = breakdown.group_traces([breakdown.Event(time, stage, "c1") for time, stage in enumerate(stages)])
+        self.assertEqual([{"RECEIVED": 1, "WRITTEN": 2}, {"DETECTED": 3, "PROPOSED": 4, "WRITTEN": 7}, {"DETECTED": 8}],
+                         [{stage: event.time for stage, event in trace.items()} for trace in traces])
 
 
 class CoordinationTest(unittest.TestCase):
@@ -166,6 +184,8 @@ class ClusterTest(unittest.TestCase):
         self.assertIn("new_leader", [event["event"] for event in merged["phases"][0]["events"]], output)
         # The second load generator did not inject the switch failure.
         self.assertGreater(read_json(results / "192.0.2.3" / "g2.json")["restoration"]["restored_count"], 0)
+
+        self.assertRegex(self.run_step("explain", results), r"HOPS_CONFIRMED +-?\d+ / ")
 
         history_file = results / "192.0.2.3" / "g2.history"
         history = history_file.read_bytes()

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import json
 import os
 import pathlib
 import shutil
@@ -11,9 +12,9 @@ import threading
 import time
 from collections.abc import Callable
 
-from . import sampling
+from . import sampling, timeline
 from .coordination import TIMEOUT_SECONDS, CoordinatorClient, CoordinatorServer
-from .plan import LAUNCHER, WRITE_SHARE, BenchmarkError, Host, Phase, Plan, read_json, read_plan, run_netquorum, write_json
+from .plan import LAUNCHER, SWITCH_FAULTS, WRITE_SHARE, BenchmarkError, Host, Phase, Plan, read_json, read_plan, run_netquorum, write_json
 from .processes import ControllerClient, ProcessGroup
 
 # Every host reads the leader this long before a fault, so that the successor does not inject it too.
@@ -29,11 +30,11 @@ def create_bench_arguments(plan: Plan, generator_id: str) -> list[str]:
     share = 1 / len(set(regions)) / regions.count(region)
     arguments = [f"--shard={generator_id[1:]}/{len(generators)}", f"--regions={region}", f"--id-prefix={generator_id}-",
                  f"--seed={plan.seed}", f"--preload={round(plan.reservation_count * share)}",
-                 "--warm-up=0", "--max-in-flight=50000", f"--rule-limit={plan.rule_changes_per_second}"]
+                 "--warm-up=0", "--max-in-flight=50000", f"--rule-limit={plan.rule_changes_per_second}", *plan.bench_options]
     for start_seconds, phase in plan.get_schedule():
         arguments.append(f"--phase=name={phase.name},duration={phase.seconds},flaps={phase.flaps_per_second},"
                          f"rate={phase.writes_per_second / WRITE_SHARE * share:.3f}")
-        if phase.fault in ("fail_switch", "fail_switch_and_region"):
+        if phase.fault in SWITCH_FAULTS:
             arguments.append(f"--fail={(start_seconds + phase.fault_at_seconds) * 1000:.0f}-"
                              f"{(start_seconds + phase.fault_until_seconds) * 1000:.0f}=busiest-switch")
     return arguments
@@ -95,7 +96,7 @@ class HostRun:
     def start_controller(self) -> None:
         self.group.start_process(
             self.controller_id, ["controller", "--config", self.work_directory / self.controller_id / "config.json"],
-            "-Xlog:gc:file=gc-%p.log:timemillis")
+            "-Xlog:gc:file=gc-%p.log:timemillis -Dorg.slf4j.simpleLogger.log.org.netquorum.runtime.PathStage=debug")
 
     def start_cluster(self) -> None:
         if self.controller_id:
@@ -251,12 +252,20 @@ class HostRun:
                     "counters": {name: round(value - previous_metrics.get(name, 0)) for name, value in metrics.items()
                                  if previous_metrics and value > previous_metrics.get(name, 0)}}
 
+    def sample_threads(self) -> None:
+        samples = []
+        for index in range(round(sum(phase.seconds for phase in self.plan.phases) / timeline.PERIOD_SECONDS) + 1):
+            self.sleep_until(index * timeline.PERIOD_SECONDS)
+            samples.append(timeline.read_sample(self.group.get_pids()))
+        (self.output_directory / "timeline.json").write_text(json.dumps(samples))
+
     def run_phases(self) -> None:
         schedule = self.plan.get_schedule() if self.controller_id else []
         tasks = [(self.inject_fault, *entry) for entry in schedule if entry[1].fault]
         tasks += [(self.record_profile, *entry) for entry in schedule if entry[1].profile]
         if self.host == self.plan.coordinator:
             tasks += [(self.run_commands, *entry) for entry in self.plan.get_schedule() if entry[1].commands]
+        tasks.append((self.sample_threads,))
         with concurrent.futures.ThreadPoolExecutor(len(tasks) + 1) as pool:
             futures = [pool.submit(*task) for task in tasks]
             try:

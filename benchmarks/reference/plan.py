@@ -10,7 +10,8 @@ import shutil
 import subprocess
 
 LAUNCHER = pathlib.Path(__file__).resolve().parents[2] / "bin" / "netquorum"
-FAULTS = ("kill_leader", "transfer_leadership", "fail_switch", "fail_switch_and_region", "partition", "wipe_follower")
+SWITCH_FAULTS = ("fail_switch", "fail_switch_and_region")
+FAULTS = ("kill_leader", "transfer_leadership", *SWITCH_FAULTS, "partition", "wipe_follower")
 FIRST_EMULATOR_PORT = 7600
 COORDINATOR_PORT = 7399
 # The share of reserves, resizes and releases in the default --mix of bench.
@@ -77,6 +78,7 @@ class Plan:
     seed: int
     secret: str
     rule_changes_per_second: int = 0
+    bench_options: list[str] = dataclasses.field(default_factory=list)
 
     def __post_init__(self) -> None:
         for label, names in [("host address", [host.address for host in self.hosts]),
@@ -165,11 +167,11 @@ def run_netquorum(*arguments: object) -> None:
 
 def prepare_directory(directory: pathlib.Path, hosts: list[Host], phases: list[Phase],
                       switch_count: int, reservation_count: int | None, shape: str, seed: int,
-                      rule_changes_per_second: int) -> None:
+                      rule_changes_per_second: int, bench_options: list[str]) -> None:
     """Writes the plan, the topology, the credentials and cluster.json to the new `directory`."""
     if reservation_count is None:
         reservation_count = round(switch_count * RESERVATIONS_PER_SWITCH)
-    plan = Plan(hosts, phases, switch_count, reservation_count, seed, secrets.token_hex(16), rule_changes_per_second)
+    plan = Plan(hosts, phases, switch_count, reservation_count, seed, secrets.token_hex(16), rule_changes_per_second, bench_options)
     directory.mkdir(mode=0o700, parents=True)
     run_netquorum("topology", "generate", directory / "network.json", "--switches", switch_count,
                   "--shape", shape, "--seed", seed, "--regions", len(plan.regions))
