@@ -11,13 +11,8 @@ import threading
 import unittest
 import unittest.mock
 
-<<<<<<< Updated upstream
-from reference import coordination, host, report, sampling
-from reference.plan import FAULTS, BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
-=======
 from reference import breakdown, coordination, host, report, sampling
-from reference.plan import BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
->>>>>>> Stashed changes
+from reference.plan import FAULTS, BenchmarkError, Host, Phase, Plan, read_json, read_records, write_json
 
 BENCHMARKS = pathlib.Path(__file__).resolve().parent
 HOSTS = [Host("127.0.0.1", "seattle", 1, 1, 1), Host("127.0.0.2", "los-angeles", 1, 1, 2)]
