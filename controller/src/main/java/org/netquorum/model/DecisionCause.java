@@ -27,5 +27,7 @@ public enum DecisionCause {
   /** The operator has drained a link or switch of the path. */
   DRAIN,
   /** A reservation of a higher priority needs the bandwidth. */
-  PREEMPTION
+  PREEMPTION,
+  /** A protected reservation lacks a standby path. */
+  PROTECTION
 }

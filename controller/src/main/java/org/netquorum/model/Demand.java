@@ -19,6 +19,11 @@ public record Demand(
     return options.payload() == DemandOptions.Payload.ETHERNET;
   }
 
+  /** Returns whether it asks for a standby path. */
+  public boolean isProtected() {
+    return options.protection() == DemandOptions.Protection.STANDBY;
+  }
+
   public int getDirectionCount() {
     return options.bidirectional() ? 2 : 1;
   }

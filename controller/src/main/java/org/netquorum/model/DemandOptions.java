@@ -36,6 +36,7 @@ public record DemandOptions(
   static final int ALLOW_OVERLAP_FIELD = 0;
   static final int PAYLOAD_FIELD = 2;
   static final int PRIORITY_FIELD = 3;
+  static final int PROTECTION_FIELD = 4;
 
   /** What the packets of a path carry. Ordinals are stored on disk. */
   public enum Payload {
@@ -83,6 +84,11 @@ public record DemandOptions(
   public DemandOptions withPriority(int value) {
     return new DemandOptions(
         allowOverlap, bidirectional, payload, value, protection, exclusions, description, tenant);
+  }
+
+  public DemandOptions withProtection(Protection value) {
+    return new DemandOptions(
+        allowOverlap, bidirectional, payload, priority, value, exclusions, description, tenant);
   }
 
   public DemandOptions withDescription(String value) {

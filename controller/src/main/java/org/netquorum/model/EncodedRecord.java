@@ -281,6 +281,18 @@ public sealed class EncodedRecord permits RecordBuffer {
     return hasLeg(LegRole.REVERSE_PRIMARY);
   }
 
+  /** See {@link Demand#isProtected}. */
+  public final boolean isProtected() {
+    return getOptionsLength() > 0
+        && data[offset + getOptionsOffset() + DemandOptions.PROTECTION_FIELD]
+            == DemandOptions.Protection.STANDBY.ordinal();
+  }
+
+  /** Returns whether the record is active, and lacks the standby path that it asks for. */
+  public final boolean lacksStandby() {
+    return isProtected() && getPhase() == Phase.ACTIVE && !isLegActive(LegRole.FORWARD_STANDBY);
+  }
+
   public final int getPriority() {
     return getOptionsLength() > 0
         ? data[offset + getOptionsOffset() + DemandOptions.PRIORITY_FIELD]
@@ -392,6 +404,23 @@ public sealed class EncodedRecord permits RecordBuffer {
       path = findNextPath(role, getNextPath(path));
     }
     return path;
+  }
+
+  /**
+   * Returns the path of this record that is {@code otherPath} of {@code other}, an earlier or later
+   * version, or {@link #NO_PATH}. It may be in the partner leg. Paths of one direction that have
+   * the same revision are disjoint.
+   */
+  public final int findSamePath(EncodedRecord other, int otherPath) {
+    boolean isReverse = other.getPathRole(otherPath).isReverse();
+    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
+      if (getPathRevision(path) == other.getPathRevision(otherPath)
+          && getPathRole(path).isReverse() == isReverse
+          && (getHopCount(path) == 0 || getLink(path, 0) == other.getLink(otherPath, 0))) {
+        return path;
+      }
+    }
+    return NO_PATH;
   }
 
   /** Returns the first link of {@code path}, or -1 if it is a current one or has no link. */

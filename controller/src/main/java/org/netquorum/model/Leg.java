@@ -33,4 +33,9 @@ public record Leg(
   public @Nullable PathVersion getCurrentPath() {
     return isActive ? paths.getLast() : null;
   }
+
+  /** Returns whether the leg has a current path, and its rules are known to be installed. */
+  public boolean isPathConfirmed() {
+    return isActive && paths.getLast().revision() <= confirmedRevision;
+  }
 }

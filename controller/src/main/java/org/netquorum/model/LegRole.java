@@ -25,4 +25,9 @@ public enum LegRole {
   public LegRole getOpposite() {
     return ALL.get(ordinal() ^ 1);
   }
+
+  /** Returns the role with the other purpose in the same direction. */
+  public LegRole getPartner() {
+    return ALL.get(ordinal() ^ 2);
+  }
 }

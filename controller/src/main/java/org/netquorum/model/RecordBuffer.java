@@ -154,6 +154,30 @@ public final class RecordBuffer extends EncodedRecord {
     data[LEG_FLAGS] |= 1 << (ACTIVE_LEG_SHIFT + role.ordinal());
   }
 
+  /** Makes all paths of a leg retiring. */
+  public void deactivateLeg(LegRole role) {
+    data[LEG_FLAGS] &= ~(1 << (ACTIVE_LEG_SHIFT + role.ordinal()));
+  }
+
+  /**
+   * Exchanges the paths and confirmations of the leg with {@code role} and its partner. Both must
+   * be active.
+   */
+  public void swapLegs(LegRole role) {
+    LegRole partner = role.getPartner();
+    long confirmedRevision = getConfirmedRevision(role);
+    setConfirmedRevision(role, getConfirmedRevision(partner));
+    setConfirmedRevision(partner, confirmedRevision);
+    boolean sharesEgress = sharesEgress(role);
+    setSharesEgress(role, sharesEgress(partner));
+    setSharesEgress(partner, sharesEgress);
+    for (int path = getFirstPath(); path < getLength(); path = getNextPath(path)) {
+      if (getPathRole(path).isReverse() == role.isReverse()) {
+        data[path + PATH_FLAGS] ^= role.ordinal() ^ partner.ordinal();
+      }
+    }
+  }
+
   /** See {@link Leg#sharesEgress}. */
   public void setSharesEgress(LegRole role, boolean sharesEgress) {
     int bit = 1 << (SHARED_EGRESS_SHIFT + role.ordinal());

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * order and with the same revisions. Each ingress retires them by itself. A path between two ports
  * of one switch has no links.
  *
+ * <p>A protected record also has a <em>standby</em> leg per direction, whose current path is
+ * disjoint from the primary one. The ingress may use either at any time. A <em>promotion</em>
+ * exchanges the two legs. An inactive standby leg ends with its next confirmation.
+ *
  * <p>If the ingress does not confirm, a {@link Gate} frees the retired paths instead, and leaves
  * the leg unconfirmed. Release 0.3.0 instead <em>truncated</em> such a path to its first link; that
  * path has no rules.
@@ -176,9 +180,52 @@ public record ReservationRecord(
         .toArray();
   }
 
-  /** Returns the paths of the reverse primary leg, or none in a one-way record. */
-  public List<PathVersion> getReversePaths() {
-    return isBidirectional() ? legs.get(1).paths() : List.of();
+  /**
+   * Returns the paths of one direction in both its legs. They share each link at the largest
+   * booking.
+   */
+  public List<PathVersion> listHeldPaths(boolean isReverse) {
+    if (legs.size() == 1) {
+      return getRole().isReverse() == isReverse ? paths() : List.of();
+    }
+    return legs.stream()
+        .filter(leg -> leg.role().isReverse() == isReverse)
+        .flatMap(leg -> leg.paths().stream())
+        .toList();
+  }
+
+  /** Returns the paths of the first leg and of its partner. */
+  public List<PathVersion> listHeldPaths() {
+    return listHeldPaths(getRole().isReverse());
+  }
+
+  /** Returns the partner of the first leg, which may be inactive, or null. */
+  public @Nullable Leg findStandbyLeg() {
+    return legs.size() == 1 ? null : findLeg(getRole().getPartner());
+  }
+
+  /**
+   * Returns the current path of {@link #findStandbyLeg}, or null while the record is unprotected.
+   */
+  public @Nullable PathVersion getStandbyPath() {
+    Leg leg = findStandbyLeg();
+    return leg == null ? null : leg.getCurrentPath();
+  }
+
+  /**
+   * Returns whether the primary or standby path is {@link Leg#isPathConfirmed} in each direction.
+   */
+  public boolean isPathConfirmed(boolean isStandby) {
+    boolean hasLeg = false;
+    for (Leg leg : legs) {
+      if (leg.role().isStandby() == isStandby) {
+        if (!leg.isPathConfirmed()) {
+          return false;
+        }
+        hasLeg = true;
+      }
+    }
+    return hasLeg;
   }
 
   /** Returns the paths of the first leg, which is the forward primary one of a whole record. */
@@ -214,6 +261,22 @@ public record ReservationRecord(
                     leg -> !leg.isActive() || leg.paths().getLast().revision() <= earlierRevision));
   }
 
+  /**
+   * Returns whether the record has since {@code earlier} been at most resized, or lost its standby
+   * path.
+   */
+  public boolean hasSamePathSince(ReservationRecord earlier) {
+    return hasSamePathSince(earlier.revision()) && getFirstLink() == earlier.getFirstLink();
+  }
+
+  /**
+   * Returns the first link of the current path, or -1. A promotion changes it, and adds no path.
+   */
+  public int getFirstLink() {
+    PathVersion path = getCurrentPath();
+    return path == null || path.links().length == 0 ? -1 : path.links()[0];
+  }
+
   /** Returns the path of the forward primary leg, or null if the ingress must forward nothing. */
   public @Nullable PathVersion getCurrentPath() {
     return legs.getFirst().getCurrentPath();
@@ -229,23 +292,11 @@ public record ReservationRecord(
     return phase == Phase.DOWN && newBandwidthMbps <= bandwidthMbps;
   }
 
-  /**
-   * Returns the path with {@code pathRevision} if it can carry each direction of this active
-   * record, or null.
-   */
-  public @Nullable PathVersion findRenewablePath(long pathRevision) {
-    return isBidirectional() && findRenewablePath(getReversePaths(), pathRevision) == null
-        ? null
-        : findRenewablePath(paths(), pathRevision);
-  }
-
-  private @Nullable PathVersion findRenewablePath(List<PathVersion> paths, long pathRevision) {
-    for (PathVersion path : paths) {
-      if (path.revision() == pathRevision) {
-        return phase == Phase.ACTIVE && path.bookedMbps() >= bandwidthMbps ? path : null;
-      }
-    }
-    return null;
+  /** Returns the legs whose current path has {@code pathRevision}. */
+  public List<Leg> listRenewableLegs(long pathRevision) {
+    return legs.stream()
+        .filter(leg -> leg.isActive() && leg.paths().getLast().revision() == pathRevision)
+        .toList();
   }
 
   /**

@@ -35,7 +35,7 @@ public interface ReservationTable {
   /** Returns the current record in the slot of {@code earlier}, if it has the same path. */
   default @Nullable ReservationRecord findSamePath(ReservationRecord earlier) {
     ReservationRecord record = getRecord(earlier.slot());
-    return record != null && record.hasSamePathSince(earlier.revision()) ? record : null;
+    return record != null && record.hasSamePathSince(earlier) ? record : null;
   }
 
   /** Returns the sequence number of the decision that is being applied or was applied last. */

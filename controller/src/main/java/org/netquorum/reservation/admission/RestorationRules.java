@@ -3,6 +3,7 @@ package org.netquorum.reservation.admission;
 import java.util.List;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -47,15 +48,16 @@ final class RestorationRules {
   /** A path that is newer than the inventory counts as valid in it, so it is checked again. */
   private void decideRenewal(PendingProposal pending, Restore.Change change) {
     ReservationRecord record = state.getRecord(change.getSlot());
-    if (record == null || !record.hasSamePathSince(change.getExpectedRevision())) {
-      return;
-    }
-    PathVersion path = record.findRenewablePath(change.getRenewedPathRevision());
-    if (path != null && pathRules.isValidPath(path.links(), record.demand())) {
+    long pathRevision = change.getRenewedPathRevision();
+    List<Leg> legs = record == null ? List.of() : record.listRenewableLegs(pathRevision);
+    if (record != null
+        && !legs.isEmpty()
+        && legs.stream()
+            .filter(leg -> !leg.role().isReverse())
+            .allMatch(
+                leg -> pathRules.isValidPath(leg.paths().getLast().links(), record.demand()))) {
       log.addKey(ReservationKeys.hashId(record.id()));
-      record
-          .legs()
-          .forEach(leg -> log.getWriter().addRenewPath(record.slot(), leg.role(), path.revision()));
+      legs.forEach(leg -> log.getWriter().addRenewPath(record.slot(), leg.role(), pathRevision));
       log.endDecision(DecisionCause.SWITCH_FAULT, pending);
     }
   }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationLog;
@@ -41,12 +40,9 @@ public final class RenewalProposer implements MissingRuleListener {
   /** Renews a confirmed current path, so that its reservation is no longer {@code INSTALLED}. */
   @Override
   public void onRuleMissing(int slot, long pathRevision) {
-    EncodedRecord record = state.getState().viewRecord(slot);
+    ReservationRecord record = state.getRecord(slot);
     Renewal renewal = new Renewal(slot, pathRevision);
-    if (record != null
-        && pathRevision <= record.getConfirmedRevision()
-        && isApplicable(renewal)
-        && pendingRenewals.add(renewal)) {
+    if (record != null && isRenewable(record, pathRevision) && pendingRenewals.add(renewal)) {
       if (queuedRenewals.isEmpty()) {
         scheduler.execute(this::proposeQueued);
       }
@@ -54,11 +50,15 @@ public final class RenewalProposer implements MissingRuleListener {
     }
   }
 
+  /** An unconfirmed standby path must not delay the renewal of the primary one, nor the reverse. */
+  private static boolean isRenewable(ReservationRecord record, long pathRevision) {
+    return record.listRenewableLegs(pathRevision).stream()
+        .anyMatch(leg -> record.isPathConfirmed(leg.role().isStandby()));
+  }
+
   private boolean isApplicable(Renewal renewal) {
     ReservationRecord record = state.getRecord(renewal.slot());
-    return record != null
-        && record.hasSamePathSince(renewal.pathRevision())
-        && record.findRenewablePath(renewal.pathRevision()) != null;
+    return record != null && !record.listRenewableLegs(renewal.pathRevision()).isEmpty();
   }
 
   private void proposeQueued() {

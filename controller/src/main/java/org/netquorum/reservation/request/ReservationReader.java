@@ -13,6 +13,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationLog;
@@ -130,10 +131,14 @@ public final class ReservationReader {
             + MAX_JSON_CHARACTER_BYTES * record.demand().options().description().length()
             + getIdBytes(record.demand().source())
             + 2 * getIdBytes(record.demand().destination());
-    PathVersion path = record.getCurrentPath();
-    if (path != null) {
-      for (int link : path.links()) {
-        sizeBytes += HOP_BYTES + getIdBytes(state.getInventory().getSource(link));
+    for (Leg leg : record.legs()) {
+      PathVersion path = leg.role().isReverse() ? null : leg.getCurrentPath();
+      if (path != null) {
+        sizeBytes +=
+            leg.role().isStandby() ? HOP_BYTES + getIdBytes(record.demand().destination()) : 0;
+        for (int link : path.links()) {
+          sizeBytes += HOP_BYTES + getIdBytes(state.getInventory().getSource(link));
+        }
       }
     }
     return sizeBytes;

@@ -27,7 +27,7 @@ final class RestorationWaits {
   /** Waits {@code extraNanos} longer. */
   boolean recordFailedSearch(ReservationRecord record, long nowNanos, long extraNanos) {
     Wait wait = waitsBySlot.get(record.slot());
-    if (wait == null || !record.hasSamePathSince(wait.record().revision())) {
+    if (wait == null || !record.hasSamePathSince(wait.record())) {
       wait = new Wait(record, nowNanos);
       waitsBySlot.put(record.slot(), wait);
     }

@@ -61,7 +61,7 @@ public final class AccessPortBookings {
 
   /** Returns what one direction of an unreleased record books on one of its ports. */
   static long getHeldMbps(ReservationRecord record, PortDirection direction, Inventory inventory) {
-    return record.paths().stream()
+    return record.listHeldPaths().stream()
         .filter(path ->
             direction.isInbound()
                 || path.links().length == 0

@@ -166,7 +166,7 @@ public final class BlockReader {
     Operation operation = OPERATIONS[tag - 1];
     switch (operation) {
       case CREATE, MOVE, RESIZE, RELEASE -> readRevision(operation);
-      case CLOSE_NOTICES -> {}
+      case CLOSE_NOTICES, SWAP_LEGS, RETIRE_STANDBY -> {}
       case SET_DEMAND -> readDemand();
       case KEEP_CONFIRMATIONS -> slot = readInt();
       case MARK_DOWN, SET_DOWN_REASON -> {
@@ -456,7 +456,12 @@ public final class BlockReader {
   void appendPaths(RecordBuffer record) {
     for (int index = 0; index < pathCount; index++) {
       LegRole pathRole = pathRoles[index];
-      record.addLeg(pathRole);
+      if (!record.hasLeg(pathRole)) {
+        record.addLeg(pathRole);
+        // A leg that is added later has nothing to confirm about the earlier revisions.
+        record.setConfirmedRevision(
+            pathRole, record.getCreatedRevision() == sequence ? 0 : sequence - 1);
+      }
       record.activateLeg(pathRole);
       record.setSharesEgress(pathRole, hasSegments[index]);
       int path =

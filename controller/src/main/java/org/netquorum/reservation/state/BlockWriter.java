@@ -131,6 +131,19 @@ public final class BlockWriter {
     writeDemand(demand);
   }
 
+  /**
+   * Exchanges the primary and standby legs of the next operation's record, whose standby path must
+   * be confirmed. The paths keep their revisions and rules.
+   */
+  public void addSwapLegs() {
+    writeTag(Operation.SWAP_LEGS);
+  }
+
+  /** Makes the standby legs of the next operation's record inactive. Their paths stay booked. */
+  public void addRetireStandby() {
+    writeTag(Operation.RETIRE_STANDBY);
+  }
+
   /** Creates a revision that changes no rule, so each confirmed leg stays confirmed. */
   public void addKeepConfirmations(int slot) {
     writeTag(Operation.KEEP_CONFIRMATIONS);

@@ -40,6 +40,8 @@ final class DecisionApplier {
   }
 
   private static final int NO_LINK = -1;
+  private static final List<LegRole> STANDBY_ROLES =
+      List.of(LegRole.FORWARD_STANDBY, LegRole.REVERSE_STANDBY);
 
   private final ReplicaState state;
   private final RecordStore store;
@@ -54,8 +56,8 @@ final class DecisionApplier {
   private long logIndex;
   private long sequence;
 
-  /** The {@code SET_DEMAND} that belongs to the next operation. */
-  private @Nullable Consumer<RecordBuffer> demandChange;
+  /** The changes of the operations that only prepare the next one. */
+  private @Nullable Consumer<RecordBuffer> preparedChange;
 
   DecisionApplier(ReplicaState state, Observer observer) {
     this.state = state;
@@ -75,7 +77,9 @@ final class DecisionApplier {
         case CREATE -> createRecord(reader);
         case MOVE -> moveRecord(reader);
         case RESIZE -> resizeRecord(reader);
-        case SET_DEMAND -> demandChange = reader.decodeDemandChange();
+        case SET_DEMAND -> prepareChange(reader.decodeDemandChange());
+        case SWAP_LEGS -> prepareChange(this::swapLegs);
+        case RETIRE_STANDBY -> prepareChange(DecisionApplier::retireStandby);
         case KEEP_CONFIRMATIONS -> {
           loadUnreleasedRecord(reader.getSlot());
           reviseConfirmedRecord(reader.getSlot());
@@ -141,6 +145,35 @@ final class DecisionApplier {
       after.setModifiedIndex(recoveryIndex);
       store.replaceRecord(slot, before, after);
     }
+  }
+
+  private void prepareChange(Consumer<RecordBuffer> next) {
+    preparedChange = preparedChange == null ? next : preparedChange.andThen(next);
+  }
+
+  /**
+   * A confirmation that is still on its way names the other leg. It cannot harm the promoted one,
+   * whose only path is confirmed, and the demoted one accepts none from before this decision.
+   */
+  private void swapLegs(RecordBuffer record) {
+    for (LegRole standby : STANDBY_ROLES) {
+      if (!record.hasLeg(standby.getPartner())) {
+        continue;
+      }
+      if (!record.isLegActive(standby)
+          || record.getPathRevision(record.getLastPath(standby))
+              > record.getConfirmedRevision(standby)) {
+        throw new IllegalStateException(
+            "slot " + record.getSlot() + " has no confirmed path in its leg " + standby);
+      }
+      record.swapLegs(standby);
+      record.setConfirmedRevision(standby, sequence - 1);
+    }
+    record.setLastHopCount(record.getHopCount(record.getLastPath()));
+  }
+
+  private static void retireStandby(RecordBuffer record) {
+    STANDBY_ROLES.forEach(record::deactivateLeg);
   }
 
   private void createRecord(BlockReader reader) {
@@ -531,9 +564,9 @@ final class DecisionApplier {
     if (before.getPhase() == Phase.RELEASED) {
       throw new IllegalStateException("the record in slot " + slot + " is released");
     }
-    if (demandChange != null) {
-      demandChange.accept(after);
-      demandChange = null;
+    if (preparedChange != null) {
+      preparedChange.accept(after);
+      preparedChange = null;
     }
   }
 

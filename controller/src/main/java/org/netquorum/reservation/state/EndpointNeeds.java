@@ -43,6 +43,10 @@ final class EndpointNeeds {
     addEntry(direction.source(), TableKind.RULES);
     addEntry(direction.source(), TableKind.METERS);
     addEntry(direction.destination(), TableKind.RULES);
+    if (direction.isProtected()) {
+      addEntry(direction.source(), TableKind.METERS);
+      addEntry(direction.destination(), TableKind.RULES);
+    }
   }
 
   /** {@code direction} is a result of {@link ReservationRecord#listDirections}. */
@@ -52,7 +56,7 @@ final class EndpointNeeds {
     if (!addsPath) {
       return;
     }
-    if (direction.paths().size() == 1) {
+    if (direction.listHeldPaths().size() == 1) {
       addEntry(demand.source(), TableKind.METERS);
     }
     // Shared egress rules need no further entry, but an overbooked switch may have refused them.

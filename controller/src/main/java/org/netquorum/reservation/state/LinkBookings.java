@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
@@ -265,14 +266,21 @@ public final class LinkBookings {
     return links.length > 0 && isOverbooked(inventory.getSource(links[0]));
   }
 
-  /** Returns whether each direction has a current path that can carry {@code bandwidthMbps}. */
+  /**
+   * Returns whether each direction has the current paths of its demand, and they can carry {@code
+   * bandwidthMbps}.
+   */
   public boolean fitsCurrentPath(ReservationRecord record, long bandwidthMbps) {
-    PathVersion current = record.getCurrentPath();
-    List<PathVersion> reversePaths = record.getReversePaths();
-    return current != null
-        && hasCapacity(current.links(), bandwidthMbps, record.paths())
-        && (reversePaths.isEmpty()
-            || hasCapacity(reversePaths.getLast().links(), bandwidthMbps, reversePaths));
+    for (Leg leg : record.legs()) {
+      PathVersion path = leg.getCurrentPath();
+      if (path != null
+          && (!leg.role().isStandby() || record.demand().isProtected())
+          && !hasCapacity(
+              path.links(), bandwidthMbps, record.listHeldPaths(leg.role().isReverse()))) {
+        return false;
+      }
+    }
+    return record.getCurrentPath() != null;
   }
 
   /** Replaces the bookings of {@code before} by those of {@code after}, and asserts P2. */

@@ -26,8 +26,10 @@ public record PathRequirement(
    */
   public static PathRequirement ofRequest(
       Demand demand, long bandwidthMbps, @Nullable ReservationRecord record) {
-    List<PathVersion> paths = record == null ? List.of() : record.paths();
-    List<PathVersion> reversePaths = record == null ? List.of() : record.getReversePaths();
+    List<PathVersion> paths =
+        record == null ? List.of() : record.listHeldPaths(/* isReverse= */ false);
+    List<PathVersion> reversePaths =
+        record == null ? List.of() : record.listHeldPaths(/* isReverse= */ true);
     return new PathRequirement(
         demand, bandwidthMbps, paths, reversePaths, !paths.isEmpty() || !reversePaths.isEmpty());
   }
@@ -36,8 +38,8 @@ public record PathRequirement(
     return new PathRequirement(
         record.demand(),
         bandwidthMbps,
-        record.paths(),
-        record.getReversePaths(),
+        record.listHeldPaths(/* isReverse= */ false),
+        record.listHeldPaths(/* isReverse= */ true),
         /* mayUseHeadroom= */ true);
   }
 

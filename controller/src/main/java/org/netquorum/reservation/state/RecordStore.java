@@ -127,7 +127,7 @@ final class RecordStore {
                 source,
                 IntArrayList.toList(
                     sourceRecords.stream()
-                        .flatMap(record -> record.paths().stream())
+                        .flatMap(record -> record.listHeldPaths().stream())
                         .filter(path -> path.segments() == null && path.links().length > 0)
                         .mapToInt(path -> path.labels()[0])),
                 // A confirmation shows that the switch was reconciled since its return.

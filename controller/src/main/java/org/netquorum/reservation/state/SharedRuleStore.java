@@ -146,6 +146,7 @@ public final class SharedRuleStore implements SharedRuleTable {
     for (int index = 0; index < LegRole.ALL.size(); index++) {
       LegRole role = LegRole.ALL.get(index);
       if (record.sharesEgress(role)
+          && !role.isStandby()
           && !record.isLegActive(role)
           && record.getPhase() != Phase.RELEASED) {
         int egress = role.isReverse() ? record.getSource() : record.getDestination();
@@ -157,9 +158,7 @@ public final class SharedRuleStore implements SharedRuleTable {
   }
 
   private static int findSamePath(EncodedRecord record, int path, @Nullable EncodedRecord other) {
-    return other == null
-        ? EncodedRecord.NO_PATH
-        : other.findPath(record.getPathRole(path), record.getPathRevision(path));
+    return other == null ? EncodedRecord.NO_PATH : other.findSamePath(record, path);
   }
 
   private void changePath(

@@ -14,10 +14,11 @@ import org.netquorum.reservation.wire.LearnedLimit;
 /**
  * The rules and meters booked on each switch of one inventory version (journal/booked-entries.md).
  *
- * <p>A shared rule is booked once. A leg books a rule per hop of each path without segments, an
- * ingress rule, a meter, and a second meter while it has several paths. Until its release it keeps
- * the egress rules of its newest path, its own or shared ones. So once its old paths are retired, a
- * {@code DOWN} record needs no further entry at either end, and no restoration waits for another.
+ * <p>A shared rule is booked once. A leg books a rule per hop of each path without segments. A
+ * direction books an ingress rule, a meter, and a second meter while it has several paths. Until
+ * its release its primary leg keeps the egress rules of its newest path, its own or shared ones. So
+ * once its old paths are retired, a {@code DOWN} record needs no further entry at either end, and
+ * no restoration waits for another.
  *
  * <p>Threads use it as they use {@link LinkBookings}.
  */
@@ -170,12 +171,11 @@ public final class TableBookings {
     int ingress = record.getIngress(role);
     int egress = role.isReverse() ? record.getSource() : record.getDestination();
     boolean isReleased = record.getPhase() == Phase.RELEASED;
-    int pathCount = 0;
     int egressRuleCount = 0;
     for (int path = record.findNextPath(role, record.getFirstPath());
         path != EncodedRecord.NO_PATH;
         path = record.findNextPath(role, record.getNextPath(path))) {
-      pathCount++;
+
       boolean isRetiring = !record.isCurrentPath(path);
       for (int hop = 0; hop < record.getLinkLabelCount(path); hop++) {
         int target = inventory.getTarget(record.getLink(path, hop));
@@ -186,14 +186,21 @@ public final class TableBookings {
         }
       }
     }
-    if (!isReleased && !record.sharesEgress(role)) {
+    if ((role.isStandby() ? record.isLegActive(role) : !isReleased) && !record.sharesEgress(role)) {
       addEntries(egress, TableKind.RULES, sign, /* areRetiring= */ false);
       egressRuleCount = Math.max(0, egressRuleCount - 1);
     }
     addEntries(egress, TableKind.RULES, sign * egressRuleCount, /* areRetiring= */ true);
-    addEntries(ingress, TableKind.RULES, sign, isReleased);
-    addEntries(ingress, TableKind.METERS, sign, isReleased);
-    addEntries(ingress, TableKind.METERS, pathCount > 1 ? sign : 0, /* areRetiring= */ true);
+    if (!role.isStandby()) {
+      addEntries(ingress, TableKind.RULES, sign, isReleased);
+      addEntries(ingress, TableKind.METERS, sign, isReleased);
+      LegRole standby = role.getPartner();
+      if (record.getPathCount() > 1
+          && record.getPathCount(role) + record.getPathCount(standby) > 1) {
+        addEntries(
+            ingress, TableKind.METERS, sign, /* areRetiring= */ !record.isLegActive(standby));
+      }
+    }
   }
 
   /** See {@link BlockPrefetcher}. */

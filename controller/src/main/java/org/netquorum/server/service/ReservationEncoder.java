@@ -5,10 +5,12 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.inventory.Inventory;
@@ -63,6 +65,7 @@ public final class ReservationEncoder {
             .setBidirectional(demand.options().bidirectional())
             .setPayload(demand.isEthernet() ? Payload.ETHERNET : Payload.IPV4)
             .setPriority(demand.options().priority())
+            .setProtection(demand.isProtected() ? Protection.STANDBY : Protection.NONE)
             .setDownReason(encodeDownReason(record.downReason()))
             .setChangedAt(
                 record.changedAtMillis() == 0
@@ -92,24 +95,35 @@ public final class ReservationEncoder {
     if (path == null) {
       return reservation.setState(ReservationState.DOWN).build();
     }
+    addHops(inventory, demand, path, reservation::addPath);
+    PathVersion standby = record.getStandbyPath();
+    if (standby != null) {
+      addHops(inventory, demand, standby, reservation::addStandbyPath);
+      reservation.setStandbyDelayUs(inventory.getPathDelayMicros(standby.links()));
+    }
+    return reservation
+        .setDelayUs(view.delayMicros())
+        .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
+        .build();
+  }
+
+  private static void addHops(
+      Inventory inventory, Demand demand, PathVersion path, Consumer<Hop.Builder> addHop) {
+    TrafficMatch match = demand.match();
     int inPort = match == null ? 0 : match.inPort();
     for (int link : path.links()) {
-      reservation.addPath(
+      addHop.accept(
           Hop.newBuilder()
               .setSwitch(inventory.getSwitch(inventory.getSource(link)).id())
               .setInPort(inPort)
               .setOutPort(inventory.getSourcePort(link)));
       inPort = inventory.getTargetPort(link);
     }
-    return reservation
-        .addPath(
-            Hop.newBuilder()
-                .setSwitch(reservation.getDestination())
-                .setInPort(inPort)
-                .setOutPort(match == null ? 0 : match.egressPort()))
-        .setDelayUs(view.delayMicros())
-        .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
-        .build();
+    addHop.accept(
+        Hop.newBuilder()
+            .setSwitch(inventory.getSwitch(demand.destination()).id())
+            .setInPort(inPort)
+            .setOutPort(match == null ? 0 : match.egressPort()));
   }
 
   private static Reservation.DownReason encodeDownReason(DownReason reason) {

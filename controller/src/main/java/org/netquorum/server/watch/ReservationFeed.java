@@ -162,7 +162,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   @Override
   int getWeight(Change change) {
     return 1
-        + change.record().paths().stream().mapToInt(path -> path.links().length).sum()
+        + change.record().listHeldPaths().stream().mapToInt(path -> path.links().length).sum()
             / HOPS_PER_WEIGHT
         + change.record().demand().options().description().length() / CHARACTERS_PER_WEIGHT;
   }

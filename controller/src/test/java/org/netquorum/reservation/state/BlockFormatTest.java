@@ -62,6 +62,8 @@ class BlockFormatTest {
       16 08 0a06080610021864
       17 0405ac02 01 0102ffffffff0f2000000300 00
       18 07
+      19
+      1a
       00
       """;
 
@@ -129,6 +131,8 @@ class BlockFormatTest {
     writer.addSetGates(GateCodec.encodeGates(List.of(new Gate(6, Gate.State.CLOSED, 100))));
     writer.addSetDemand(DEMAND);
     writer.addKeepConfirmations(7);
+    writer.addSwapLegs();
+    writer.addRetireStandby();
     assertThrows(IllegalStateException.class, writer::finishBlock);
     writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 6, 2, 0));
     assertEquals(

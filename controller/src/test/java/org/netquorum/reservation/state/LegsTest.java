@@ -147,6 +147,69 @@ class LegsTest {
   }
 
   @Test
+  void promotionKeepsTheConfirmedPathAndRetiresTheOtherWithItsConfirmation() {
+    createFourLegs();
+    long pathRevision = state.getLastSequence();
+    LegRole.ALL.forEach(this::confirmLeg);
+    int[] labels = state.getRecord(0).getStandbyPath().labels();
+    writer.addSwapLegs();
+    writer.addRetireStandby();
+    writer.addResize(0, 10, false);
+    fixture.applyDecision();
+    ReservationRecord record = state.getRecord(0);
+    assertArrayEquals(labels, record.getCurrentPath().labels());
+    assertEquals(pathRevision, record.getCurrentPath().revision());
+    assertTrue(record.isPathConfirmed(/* isStandby= */ false));
+    assertNull(record.getStandbyPath());
+    assertBookings(10, 10, 10, 10, 10, 10, 10, 10);
+    LegRole.ALL.forEach(this::confirmLeg);
+    assertBookings(0, 0, 10, 10, 0, 0, 10, 10);
+    assertEquals(2, state.getRecord(0).legs().size());
+    assertTrue(state.getRecord(0).isConfirmed());
+  }
+
+  /** The ingress may still use the first primary path, which that confirmation would free. */
+  @Test
+  void delayedConfirmationOfTheStandbyLegDoesNotCountForTheDemotedOne() {
+    fixture.createRecord("r", 10, 0, 4);
+    moveRecord(10, createPath(FORWARD_STANDBY, 2, 6));
+    confirmLeg(FORWARD_STANDBY);
+    moveRecord(10, createPath(FORWARD_PRIMARY, 0, 8));
+    long delayedRevision = state.getLastSequence();
+    writer.addSwapLegs();
+    writer.addRetireStandby();
+    writer.addResize(0, 10, false);
+    fixture.applyDecision();
+    assertFalse(state.viewRecord(0).canConfirm(FORWARD_STANDBY, delayedRevision));
+  }
+
+  @Test
+  void promotionKeepsTheSharedRulesOfBothPathsUntilTheConfirmation() {
+    var labeler = new SegmentLabeler(state);
+    createRecord(
+        labeler.labelPath(DEMAND, FORWARD_PRIMARY, new int[] {0, 4}, 0),
+            createPath(REVERSE_PRIMARY, 5, 1),
+        createPath(FORWARD_STANDBY, 2, 6), createPath(REVERSE_STANDBY, 7, 3));
+    LegRole.ALL.forEach(this::confirmLeg);
+    writer.addSwapLegs();
+    writer.addRetireStandby();
+    writer.addResize(0, 10, false);
+    fixture.applyDecision();
+    assertEquals(labeler.getAllocationCount(), state.getSharedRules().getRuleCount());
+    confirmLeg(FORWARD_STANDBY);
+    assertEquals(0, state.getSharedRules().getRuleCount());
+  }
+
+  @Test
+  void unconfirmedStandbyPathIsNotPromoted() {
+    createFourLegs();
+    confirmLeg(FORWARD_STANDBY);
+    writer.addSwapLegs();
+    writer.addResize(0, 10, false);
+    assertRejected("no confirmed path in its leg REVERSE_STANDBY");
+  }
+
+  @Test
   void releasedRecordLastsUntilItsLastLegConfirms() {
     createFourLegs();
     writer.addRelease(0, true);
