@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 
 /** Checks of request fields. Each throws {@code INVALID_ARGUMENT} with the field and its value. */
 public final class Arguments {
@@ -43,6 +44,12 @@ public final class Arguments {
       }
     }
     return value;
+  }
+
+  /** Returns the stored id for the {@code id} in a request of a caller with {@code grant}. */
+  public static String resolveId(Grant grant, String id) {
+    checkName("id", id);
+    return grant.seesNetwork() ? id : checkName("id with its tenant's prefix", grant.qualifyId(id));
   }
 
   /** Returns the index of the switch, or throws {@code NOT_FOUND}. */

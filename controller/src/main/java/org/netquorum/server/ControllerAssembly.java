@@ -361,12 +361,7 @@ public final class ControllerAssembly {
     Lifecycle lifecycle = new Lifecycle(log, ownership, memberProbe);
     return List.of(
         new ReservationGrpcService(
-            stateThread,
-            reservations,
-            reservationFeed,
-            encoder,
-            backgroundPool,
-            tokens::getHighestPriority),
+            stateThread, reservations, reservationFeed, encoder, backgroundPool),
         new InventoryGrpcService(
             stateThread, reservations, view.getLinkStates(), discovery, backgroundPool),
         new OwnershipGrpcService(

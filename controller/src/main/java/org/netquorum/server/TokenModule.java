@@ -5,7 +5,6 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
-import org.netquorum.model.DemandOptions;
 import org.netquorum.ownership.OwnershipTokenLog;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
@@ -34,13 +33,6 @@ record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
    */
   boolean isTokenValid(long tokenId) {
     return source == null || tokenId == 0 || source.isTokenValid(tokenId);
-  }
-
-  /** Returns the highest priority that a caller may request. Callable from any thread. */
-  int getHighestPriority(long tokenId) {
-    return source == null
-        ? DemandOptions.HIGHEST_PRIORITY
-        : source.getTable(/* needsQuorum= */ true).getHighestPriority(tokenId);
   }
 
   /** Callable from any thread. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.wire.NameWrite;
@@ -140,13 +141,14 @@ public final class TokenTable {
     return tokensById.containsKey(tokenId);
   }
 
-  /** Returns the highest priority that the token may give a reservation. */
-  public int getHighestPriority(long tokenId) {
-    TokenRecord token = tokensById.getOrDefault(tokenId, TokenRecord.getDefaultInstance());
-    if (isOperator(token)) {
-      return DemandOptions.HIGHEST_PRIORITY;
-    }
-    return token.hasHighestPriority() ? token.getHighestPriority() : DemandOptions.DEFAULT_PRIORITY;
+  public static Grant getGrant(TokenRecord token) {
+    return isOperator(token)
+        ? Grant.UNRESTRICTED
+        : new Grant(
+            Grant.DEFAULT_TENANT,
+            token.hasHighestPriority()
+                ? token.getHighestPriority()
+                : DemandOptions.DEFAULT_PRIORITY);
   }
 
   /** Returns an upper bound on the log index of the last creation or revocation of {@code name}. */

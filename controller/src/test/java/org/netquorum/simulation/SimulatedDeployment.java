@@ -19,6 +19,7 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.Grant;
 import org.netquorum.server.api.SimulatedApiConnection;
 
 /**
@@ -111,6 +112,11 @@ public final class SimulatedDeployment {
 
   public void setBearerToken(String secret) {
     clientConnections.forEach(connection -> connection.setBearerToken(secret));
+  }
+
+  /** Makes the following calls those of a token with {@code grant}. */
+  public void setGrant(Grant grant) {
+    clientConnections.forEach(connection -> connection.setGrant(grant));
   }
 
   public void addObserver(DeploymentObserver observer) {

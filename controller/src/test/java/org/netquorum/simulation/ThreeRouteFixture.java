@@ -1,6 +1,7 @@
 package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -11,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.netquorum.api.Hop;
 import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
@@ -82,6 +84,15 @@ abstract class ThreeRouteFixture {
 
   <Q extends Message, R extends Message> R call(MethodDescriptor<Q, R> method, Q request) {
     return deployment.retryCall(MEMBER_IDS, method, request).awaitResponse();
+  }
+
+  /** Returns the message of the refusal, which must contain {@code text}. */
+  <Q extends Message, R extends Message> String assertCallRefused(
+      Reason expected, String text, MethodDescriptor<Q, R> method, Q request) {
+    ClientCall<Q, R> refused = deployment.startCall(2, method, request).awaitCompletion();
+    assertEquals(expected, refused.getReason(), refused::toString);
+    assertTrue(refused.getErrorMessage().contains(text), refused.getErrorMessage());
+    return refused.getErrorMessage();
   }
 
   static ReserveRequest createRequest(String id, long bandwidthMbps, long maxDelayMicros) {

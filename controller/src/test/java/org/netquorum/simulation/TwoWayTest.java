@@ -54,12 +54,7 @@ class TwoWayTest extends ThreeRouteFixture {
   }
 
   private void assertRefused(Reason expected, String text, ReserveRequest.Builder request) {
-    var refused =
-        deployment
-            .startCall(2, ReservationServiceGrpc.getReserveMethod(), request.build())
-            .awaitCompletion();
-    assertEquals(expected, refused.getReason());
-    assertTrue(refused.getErrorMessage().contains(text), refused.getErrorMessage());
+    assertCallRefused(expected, text, ReservationServiceGrpc.getReserveMethod(), request.build());
   }
 
   @ParameterizedTest
@@ -139,6 +134,64 @@ class TwoWayTest extends ThreeRouteFixture {
             .build());
     commit(fromB);
     assertRefused(Reason.MATCH_CONFLICT, "\"other\"", createEthernet("service", 7, 8));
+  }
+
+  private static ReserveRequest.Builder createFromX(Payload payload, int vlan, String destination) {
+    return createRequest("from-x-" + payload + vlan, 1, 10_000).toBuilder()
+        .setSource("x")
+        .setDestination(destination)
+        .setPayload(payload)
+        .setMatch(
+            Match.newBuilder()
+                .setInPort(20 + payload.getNumber())
+                .setVlan(vlan)
+                .setEgressPort(destination.equals("a") ? 10 : 11));
+  }
+
+  /** MINOR-201. */
+  @Test
+  void nothingElseDeliversToThePortAndVlanOfAnEthernetService() {
+    startCluster();
+    commit(createEthernet("service", 7, 8));
+    for (Payload payload : List.of(Payload.IPV4, Payload.ETHERNET)) {
+      assertRefused(Reason.MATCH_CONFLICT, "\"service\"", createFromX(payload, 7, "a"));
+      assertRefused(Reason.MATCH_CONFLICT, "\"service\"", createFromX(payload, 8, "b"));
+      assertRefused(Reason.MATCH_CONFLICT, "\"service\"", createFromX(payload, 0, "b"));
+    }
+    commit(createFromX(Payload.IPV4, 9, "b"));
+    commit(createFromX(Payload.IPV4, 9, "b").setId("second").setSource("y"));
+    assertRefused(Reason.MATCH_CONFLICT, "\"from-x-IPV49\"", createEthernet("other", 1, 9));
+    commit(createFromX(Payload.ETHERNET, 7, "b"));
+  }
+
+  @Test
+  void portIsReusedRightAfterAnUnconfirmedRelease() {
+    startCluster();
+    commit(createEthernet("old", 7, 8));
+    call(
+        ReservationServiceGrpc.getReleaseMethod(),
+        ReleaseRequest.newBuilder().setId("old").setWaitFor(ReservationState.COMMITTED).build());
+    deployment
+        .startCall(
+            2, ReservationServiceGrpc.getReserveMethod(), createEthernet("new", 7, 8).build())
+        .awaitResponse();
+  }
+
+  /** MINOR-201. */
+  @Test
+  void portIsNotReusedUntilTheFarEndOfItsReleasedServiceIsStopped() {
+    startCluster();
+    commit(createEthernet("old", 7, 8).clearWaitFor());
+    DataPlane dataPlane = deployment.getDataPlane();
+    dataPlane.getSwitch(dataPlane.getSwitchIndex("b")).setControllers(List.of());
+    ReleaseRequest release = ReleaseRequest.newBuilder().setId("old").build();
+    assertFalse(call(ReservationServiceGrpc.getReleaseMethod(), release).getConfirmed());
+    ReserveRequest.Builder moved = createEthernet("new", 7, 8).setDestination("z").clearWaitFor();
+    assertRefused(Reason.OVERLOADED, "reservation \"old\" is released", moved);
+
+    dataPlane.setLinkCut(FIRST_LINK_OF_X + 1, true);
+    deployment.getEvents().runFor(5000);
+    assertEquals(ReservationState.INSTALLED, commit(moved).getState());
   }
 
   @Test

@@ -79,6 +79,9 @@ final class RefusalDeferrals {
       @Nullable ReservationRecord record,
       Outcome outcome,
       Runnable retry) {
+    if (outcome == Outcome.EGRESS_UNCONFIRMED) {
+      return tryDeferForEgress(pending, retry) ? null : outcome;
+    }
     if (!mayDependOnRelease(request, record, outcome)) {
       return outcome;
     }
@@ -106,6 +109,17 @@ final class RefusalDeferrals {
     long delayNanos = pending.searchCount == 0 ? 0 : Math.min(elapsedNanos, remainingNanos);
     addRetry(new Retry(scheduler.getNanos() + delayNanos, retry));
     return null;
+  }
+
+  private boolean tryDeferForEgress(PendingProposal pending, Runnable retry) {
+    long nowNanos = scheduler.getNanos();
+    pending.egressDeadlineNanos =
+        Math.min(pending.egressDeadlineNanos, nowNanos + RELEASE_TIMEOUT_NANOS);
+    if (nowNanos >= pending.egressDeadlineNanos || retries.size() >= MAX_DEFERRED_COUNT) {
+      return false;
+    }
+    addRetry(new Retry(nowNanos, retry));
+    return true;
   }
 
   private void addRetry(Retry retry) {

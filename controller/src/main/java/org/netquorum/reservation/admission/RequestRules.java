@@ -173,6 +173,7 @@ final class RequestRules {
     List<Integer> fullLinks = request.getRefusal().getFullLinksList();
     LinkBookings bookings = state.getBookings();
     if (!PreemptiveSearch.mayHaveVictims(bookings, path)
+        || path.getPriority() < request.getHighestPriority()
         || (request.hasEdit() && WireValues.decodeEdit(request.getEdit()).reroutes())
         || (!fullLinks.isEmpty()
             && fullLinks.stream()
@@ -294,6 +295,12 @@ final class RequestRules {
     if (state.findConflictingId(demand) != null) {
       return Outcome.MATCH_CONFLICT;
     }
+    ReservationRecord egressHolder = state.findEgressConflict(demand);
+    if (egressHolder != null) {
+      return egressHolder.phase() == ReservationRecord.Phase.RELEASED
+          ? Outcome.EGRESS_UNCONFIRMED
+          : Outcome.EGRESS_IN_USE;
+    }
     for (Demand direction : demand.listDirections()) {
       if (demand.options().allowOverlap()
           && !supportsNestedPrefixes(direction.source())
@@ -337,6 +344,11 @@ final class RequestRules {
     Resize resize = createResize(request, stored);
     ReservationRecord record = resize.record();
     long bandwidthMbps = resize.bandwidthMbps();
+    // Otherwise a later restoration would preempt for what this token has asked.
+    if (record.demand().options().priority() < request.getHighestPriority()
+        && (bandwidthMbps > stored.bandwidthMbps() || resize.edit().constrainsPath())) {
+      return Outcome.PRIORITY_DENIED;
+    }
     boolean isAwaited = isAwaited(pending, record.demand());
     boolean isEdited = request.hasEdit() && !record.demand().equals(stored.demand());
     long addedBytes = isEdited ? estimateOptionBytes(record) - estimateOptionBytes(stored) : 0;

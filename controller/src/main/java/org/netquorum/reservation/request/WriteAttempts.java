@@ -72,6 +72,7 @@ final class WriteAttempts {
             .setBandwidthMbps(request.bandwidthMbps())
             .setWaitsForInstall(request.waitsForInstall())
             .setCallId(start.callId())
+            .setHighestPriority(request.grant().highestPriority())
             .setHasCallerFence(start.fence().isFromCaller())
             .setIsUnguarded(
                 start.hasRequestId() && !start.fence().isFromCaller() && !request.isDryRun())

@@ -38,6 +38,20 @@ final class WriteErrors {
                       id,
                       describeMatchHolder(request, state, state.getState()::findConflictingId)));
       case NESTED_PREFIXES -> createNestedPrefixError(id, request, state);
+      case EGRESS_IN_USE ->
+          new ApiException(
+              Reason.MATCH_CONFLICT,
+              "%s would deliver to the same port and VLAN as %s, and one with payload ETHERNET shares them with no other"
+                  .formatted(id, describeEgressHolder(request, state)));
+      case EGRESS_UNCONFIRMED ->
+          createOverloadError(
+              "%s is released, but may deliver to a port of %s until its other end has confirmed that, lost its links or been removed"
+                  .formatted(describeEgressHolder(request, state), id));
+      case PRIORITY_DENIED ->
+          new ApiException(
+              Reason.PERMISSION_DENIED,
+              "the priority of %s is above the highest_priority %d of this token, which therefore cannot raise its bandwidth_mbps or set max_delay_us or exclude"
+                  .formatted(id, request.grant().highestPriority()));
       case NO_PATH -> new ApiException(Reason.NO_PATH, "there was no path for " + id);
       case NO_CAPACITY ->
           new ApiException(
@@ -181,6 +195,16 @@ final class WriteErrors {
 
   private static String formatRequestId(WriteRequest request) {
     return Long.toUnsignedString(request.requestId());
+  }
+
+  private static String describeEgressHolder(WriteRequest request, ReservationStateMachine state) {
+    return describeMatchHolder(
+        request,
+        state,
+        demand -> {
+          ReservationRecord holder = state.getState().findEgressConflict(demand);
+          return holder == null ? null : holder.id();
+        });
   }
 
   /** The refusal may be that of an earlier attempt, so the holder may have been released since. */

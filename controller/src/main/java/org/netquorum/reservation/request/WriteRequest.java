@@ -9,6 +9,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DemandEdit;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
@@ -30,6 +31,7 @@ import org.netquorum.runtime.WorkClass;
  * @param cancelRequestId the {@code requestId} of the reserve that a release cancels, or 0
  * @param edit what a resize also changes; its {@code bandwidthMbps} may then be 0 to keep it
  * @param isDryRun whether a reserve only asks for its outcome
+ * @param grant that of the caller's token; {@code id} is a stored id
  * @param isCancelled whether the caller has stopped waiting
  */
 public record WriteRequest(
@@ -44,8 +46,9 @@ public record WriteRequest(
     boolean waitsForInstall,
     DemandEdit edit,
     boolean isDryRun,
+    Grant grant,
     BooleanSupplier isCancelled) {
-  /** Creates a write that is not a dry run. */
+  /** Creates an unrestricted write that is not a dry run. */
   public WriteRequest(
       Request.Kind kind,
       String id,
@@ -69,6 +72,7 @@ public record WriteRequest(
         waitsForInstall,
         DemandEdit.NONE,
         /* isDryRun= */ false,
+        Grant.UNRESTRICTED,
         isCancelled);
   }
 
@@ -85,6 +89,25 @@ public record WriteRequest(
         waitsForInstall,
         newEdit,
         isDryRun,
+        grant,
+        isCancelled);
+  }
+
+  /** Returns this write as that of a caller with {@code newGrant}. */
+  public WriteRequest withGrant(Grant newGrant) {
+    return new WriteRequest(
+        kind,
+        Arguments.resolveId(newGrant, id),
+        requestId,
+        retryAgeMillis,
+        bandwidthMbps,
+        endpoints,
+        expectedRevision,
+        cancelRequestId,
+        waitsForInstall,
+        edit,
+        isDryRun,
+        newGrant,
         isCancelled);
   }
 
@@ -102,6 +125,7 @@ public record WriteRequest(
         /* waitsForInstall= */ false,
         edit,
         /* isDryRun= */ true,
+        grant,
         isCancelled);
   }
 

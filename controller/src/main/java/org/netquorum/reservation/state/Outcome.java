@@ -31,7 +31,13 @@ public enum Outcome {
   /** See {@link ReplicaState#findConflictingId}. */
   MATCH_CONFLICT,
   /** The match has nested prefixes with another one, and its source may have WRONG-55. */
-  NESTED_PREFIXES;
+  NESTED_PREFIXES,
+  /** See {@link ReplicaState#findEgressConflict}. */
+  EGRESS_IN_USE,
+  /** Like {@code EGRESS_IN_USE}, but the other record is released. */
+  EGRESS_UNCONFIRMED,
+  /** The reservation would take bandwidth with a priority that the caller's token lacks. */
+  PRIORITY_DENIED;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {
@@ -39,6 +45,7 @@ public enum Outcome {
         && this != SUPERSEDED
         && this != EXPIRED
         && this != RELEASE_UNCONFIRMED
+        && this != EGRESS_UNCONFIRMED
         && this != REQUEST_MEMORY_FULL;
   }
 }

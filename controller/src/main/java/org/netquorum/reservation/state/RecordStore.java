@@ -43,6 +43,7 @@ final class RecordStore {
   final ExcludedLabels lostLabels = new ExcludedLabels();
   final StateSize size;
   final MatchIndex matches;
+  final EgressIndex egresses;
   final SharedRuleStore sharedRules;
 
   final ReservationIndex index;
@@ -71,6 +72,7 @@ final class RecordStore {
     linkLabels = new LabelAllocator(FIRST_LINK_LABEL, linkLabelCount, this::findLinkLabels);
     size = new StateSize();
     matches = new MatchIndex();
+    egresses = new EgressIndex();
     sharedRules = new SharedRuleStore(linkLabelCount);
     records = new RecordPages();
     index = new ReservationIndex();
@@ -90,6 +92,7 @@ final class RecordStore {
     lostLabels.copyFrom(original.lostLabels);
     size = original.size.copy();
     matches = original.matches.copy();
+    egresses = new EgressIndex(original.egresses);
     sharedRules = new SharedRuleStore(original.sharedRules);
     records = original.records.copy();
     index = original.index.copy();
@@ -338,6 +341,11 @@ final class RecordStore {
 
     if (after == null) {
       firstFreeSlotBound = Math.min(firstFreeSlotBound, slot);
+    }
+    if (before == null && after != null) {
+      egresses.countRecord(after, 1);
+    } else if (before != null && after == null) {
+      egresses.countRecord(before, -1);
     }
     updateCounts(before, -1);
     updateCounts(after, 1);

@@ -268,6 +268,15 @@ public final class ReplicaState {
         demand, (switchIndex, match) -> store.matches.findOverlap(switchIndex, match, conflicts));
   }
 
+  /**
+   * Returns a record that delivers to a port and VLAN to which {@code demand} would, if either is
+   * an Ethernet service. A released one counts only against a new Ethernet service, and only if
+   * there is no other.
+   */
+  public @Nullable ReservationRecord findEgressConflict(Demand demand) {
+    return store.egresses.findConflict(demand, store);
+  }
+
   private @Nullable String findIdAtAnyIngress(
       Demand demand, ToIntBiFunction<Integer, TrafficMatch> findSlot) {
     for (Demand direction : demand.listDirections()) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Grant;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.ConnectionOrder;
 import org.netquorum.token.TokenTable;
@@ -35,6 +36,7 @@ public final class ApiCall {
   private final ClientId client;
   private final Executor eventLoop;
   private volatile boolean hasLargeReply;
+  private volatile @Nullable Grant grant;
   private long heldBytes;
   private long requestBytes;
   private @Nullable QueuedMessageCounter queuedMessages;
@@ -84,6 +86,15 @@ public final class ApiCall {
   /** Returns 0 if the request has no bearer token. */
   long getTokenId() {
     return token == null ? 0 : TokenTable.computeTokenId(token);
+  }
+
+  /** Requires that the call is authorized, as it is when a handler runs. */
+  public Grant getGrant() {
+    return Objects.requireNonNull(grant, "the call is not authorized");
+  }
+
+  void setGrant(Grant authorized) {
+    grant = authorized;
   }
 
   public ClientId getClient() {

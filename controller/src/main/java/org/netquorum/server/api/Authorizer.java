@@ -24,6 +24,7 @@ import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.model.Grant;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.token.TokenSource;
@@ -128,7 +129,7 @@ final class Authorizer implements ServerInterceptor {
     Caller caller;
     try {
       caller = getCaller(headers);
-      caller.authorizeMethod(method);
+      ApiCall.getCurrent().setGrant(caller.authorizeMethod(method));
     } catch (ApiException refusal) {
       CallTracker.closeCall(call, refusal);
       return new ServerCall.Listener<>() {};
@@ -188,20 +189,20 @@ final class Authorizer implements ServerInterceptor {
       this.tokenHash = tokenHash;
     }
 
-    void authorizeMethod(MethodDescriptor<?, ?> method) {
+    Grant authorizeMethod(MethodDescriptor<?, ?> method) {
       if (tokens != null
           && method.getFullMethodName().equals(ACCEPT_DISKS_METHOD)
           && !tokens.hasAllChanges()) {
         requireRole(Role.OPERATOR, false); // Its refusal is more specific.
         throw createUnverifiedTokenError();
       }
-      requireRole(
+      return requireRole(
           getRequiredRole(method), !METHODS_WITHOUT_QUORUM.contains(method.getFullMethodName()));
     }
 
-    void requireRole(Role required, boolean needsQuorum) {
+    Grant requireRole(Role required, boolean needsQuorum) {
       if (tokens == null) {
-        return;
+        return Grant.UNRESTRICTED;
       }
       boolean hasAllChanges = needsQuorum || tokens.hasAllChanges();
       TokenRecord token = tokens.getTable(needsQuorum).findToken(tokenHash);
@@ -219,6 +220,7 @@ final class Authorizer implements ServerInterceptor {
             "the request needs the role %s, but the token has the role %s"
                 .formatted(required.getName(), role.getName()));
       }
+      return TokenTable.getGrant(token);
     }
   }
 }

@@ -91,7 +91,7 @@ final class HttpGateway implements HttpService {
       if (route.verb() == request.method()) {
         Authorizer.Caller caller =
             authorizer.getCaller(request.headers().get(HttpHeaderNames.AUTHORIZATION));
-        caller.authorizeMethod(route.method());
+        ApiCall.getCurrent().setGrant(caller.authorizeMethod(route.method()));
         return serveMethod(context, request, caller, method, getParameters(route, match, target));
       }
       allowedVerbs.add(route.verb().name());

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.LongToIntFunction;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ListReservationsRequest;
@@ -21,7 +20,6 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.WatchReservationsRequest;
-import org.netquorum.model.DemandOptions;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationView;
@@ -47,7 +45,6 @@ public final class ReservationGrpcService
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
   private final Executor backgroundPool;
-  private final LongToIntFunction highestPriorityByToken;
   private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
   public ReservationGrpcService(
@@ -55,9 +52,7 @@ public final class ReservationGrpcService
       ReservationManager manager,
       ReservationFeed feed,
       ReservationEncoder encoder,
-      Executor backgroundPool,
-      LongToIntFunction highestPriorityByToken) {
-    this.highestPriorityByToken = highestPriorityByToken;
+      Executor backgroundPool) {
     this.stateThread = stateThread;
     this.manager = manager;
     this.feed = feed;
@@ -152,13 +147,9 @@ public final class ReservationGrpcService
     feed.startWatch(request.getResumeIndex(), observer);
   }
 
-  private void checkPriority(boolean hasPriority, int priority) {
-    if (!hasPriority || priority >= DemandOptions.DEFAULT_PRIORITY) {
-      return;
-    }
-    int highestPriority =
-        highestPriorityByToken.applyAsInt(CallFences.getAttempt().fence().tokenId());
-    if (priority < highestPriority) {
+  private static void checkPriority(boolean hasPriority, int priority) {
+    int highestPriority = ApiCall.getCurrent().getGrant().highestPriority();
+    if (hasPriority && priority < highestPriority) {
       throw new ApiException(
           Reason.PERMISSION_DENIED,
           "priority is %d, but the highest_priority of this token is %d"
@@ -178,7 +169,7 @@ public final class ReservationGrpcService
     CallFences.Attempt attempt = CallFences.getAttempt();
     manager.submitWrite(
         call.getClient(),
-        write,
+        write.withGrant(call.getGrant()),
         new WriteStart(
             attempt.fence(),
             attempt.getSequenceBeforeRequest(write.retryAgeMillis()),

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.netquorum.api.ApiException;
+import org.netquorum.model.Grant;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.transport.ConnectionLimiter;
 
@@ -28,6 +29,7 @@ public final class SimulatedApiConnection {
   private LargeReplyLimiter largeReplies;
 
   private long callCount;
+  private Grant grant = Grant.UNRESTRICTED;
 
   /** The services tell clients apart by {@code clientPort}. */
   public SimulatedApiConnection(int clientPort) {
@@ -47,6 +49,11 @@ public final class SimulatedApiConnection {
   private long createCallId(long arrivalNanos) {
     return ReservationKeys.hashValues(context.remoteAddress().getPort(), arrivalNanos, ++callCount)
         >>> 1;
+  }
+
+  /** Makes the following calls those of a token with {@code newGrant}. */
+  public void setGrant(Grant newGrant) {
+    grant = newGrant;
   }
 
   /** Makes the following calls name {@code secret}, which only the leader checks. */
@@ -80,7 +87,7 @@ public final class SimulatedApiConnection {
     if (largeReplies == null || largeReplies.getTotalBytes() > LARGE_REPLY_BYTES / 2) {
       largeReplies = new LargeReplyLimiter(LARGE_REPLY_BYTES);
     }
-    var _ = new ApiCall(context, apiThread, account, largeReplies);
+    new ApiCall(context, apiThread, account, largeReplies).setGrant(grant);
     Context.CancellableContext grpcContext = Context.ROOT.withCancellation();
     Context previous = grpcContext.attach();
     LocalCall<Q, R> call;
@@ -88,7 +95,7 @@ public final class SimulatedApiConnection {
       Executor requestThread =
           task ->
               apiThread.execute(() -> {
-                var _ = new ApiCall(context, apiThread, account, largeReplies);
+                new ApiCall(context, apiThread, account, largeReplies).setGrant(grant);
                 try (var _ = context.push()) {
                   task.run();
                 }
