@@ -64,7 +64,7 @@ public final class ReservationLog {
             tracker.onLeaderChanged();
           }
         });
-    lastReadyNanos = scheduler.getNanos() - LEADER_TIMEOUT_NANOS;
+    lastReadyNanos = scheduler.getNanos();
     scheduler.repeat(
         100_000_000L,
         () -> {
@@ -88,7 +88,10 @@ public final class ReservationLog {
     return log.isReady();
   }
 
-  /** Returns whether the log is ready, or was so recently that an election may be in progress. */
+  /**
+   * Returns whether the log is ready, or may soon be: a majority is alive, and an election or this
+   * controller's start is recent.
+   */
   public boolean expectsLeader() {
     if (log.isReady()) {
       lastReadyNanos = scheduler.getNanos();
