@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,16 +59,16 @@ class StatusTest {
               metrics.contains("netquorum_network_faults{fault=\"link_down\"} 2.0")
                   && metrics.contains(
                       "netquorum_faulty_element{element=\"e\",fault=\"switch_unreachable\"} 1.0"));
-      waitForLogLine(cluster, id, "links that are down: .*new: a:1 to b:1");
-      waitForLogLine(cluster, id, "cannot reach: .*new: e");
+      waitForLoggedChange(cluster, id, "links that are down", "a:1 to b:1", "new");
+      waitForLoggedChange(cluster, id, "cannot reach", "e", "new");
     }
     checkIsolatedControllers(cluster);
     emulators.setLinkUp("a", 1, true).get();
     emulators.setSwitchUp("e", true).get();
     cluster.injectFault(Fault.HEAL, "c1", "c2", "c3");
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
-    waitForLogLine(cluster, "c1", "links that are down: .*no longer: a:1 to b:1");
-    waitForLogLine(cluster, "c1", "cannot reach: .*no longer: [a-d, ]*e");
+    waitForLoggedChange(cluster, "c1", "links that are down", "a:1 to b:1", "no longer");
+    waitForLoggedChange(cluster, "c1", "cannot reach", "e", "no longer");
   }
 
   /** Even the owner of the failed switch e cannot know that no other controller reaches it. */
@@ -76,7 +77,8 @@ class StatusTest {
     cluster.injectFault(Fault.PARTITION, "c2");
     for (String id : TestCluster.CONTROLLERS) {
       waitUntil(cluster.connect(id)::getStatus, status -> status.getUnreachableSwitchCount() == 0);
-      waitForLogLine(cluster, id, "cannot reach: 0; now unknown: e");
+      waitForLoggedChange(cluster, id, "cannot reach", "e", "now unknown");
+      waitForLogLine(cluster, id, "cannot reach: 0;.* now unknown: ");
     }
   }
 
@@ -120,6 +122,26 @@ class StatusTest {
     return waitUntil(
         cluster.connect(id)::getStatus,
         status -> status.getProblemsList().toString().contains(text));
+  }
+
+  /**
+   * Waits until the last logged change of {@code element} under {@code fault} is {@code
+   * expectedChange}. A line can name other elements too, such as switches that connected late.
+   */
+  private static void waitForLoggedChange(
+      TestCluster cluster, String id, String fault, String element, String expectedChange)
+      throws Exception {
+    Pattern change =
+        Pattern.compile(
+            "(?m)" + fault + ": .*; ([a-z ]+): (?:[^;\\n]*, )?" + element + "(?:[,;]|$)");
+    waitUntil(
+        () ->
+            change
+                .matcher(Files.readString(cluster.getLogFile(id)))
+                .results()
+                .map(match -> match.group(1))
+                .toList(),
+        changes -> !changes.isEmpty() && changes.getLast().equals(expectedChange));
   }
 
   private static void waitForLogLine(TestCluster cluster, String id, String pattern)
