@@ -40,6 +40,9 @@ public interface SwitchObserver {
    */
   default void setProbeResults(IntFunction<ProbeResult> results, IntConsumer failureListener) {}
 
+  /** {@code listener} gets each link that may have become down in the view, whoever reports it. */
+  default void setLinkFailureListener(IntConsumer listener) {}
+
   /** The result of a link that leaves the switch has changed. */
   default void onProbeResultChanged(int switchIndex) {}
 

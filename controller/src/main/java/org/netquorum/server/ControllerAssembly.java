@@ -230,6 +230,7 @@ public final class ControllerAssembly {
             reservations.getGateListener(),
             ownership,
             view.getObserver(),
+            view.getLinkStates(),
             view.getSwitchStates()::getConditions,
             config.meterBurst(),
             config.handoffTable(),

@@ -20,6 +20,7 @@ import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.GateListener;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MissingRuleListener;
@@ -29,6 +30,7 @@ import org.netquorum.model.RuleBudget;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.TableLimitListener;
+import org.netquorum.reservation.GatedLinkStates;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -45,6 +47,7 @@ import org.netquorum.southbound.rules.LostRuleReporter;
 import org.netquorum.southbound.rules.RuleFeed;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.SwitchSelection;
+import org.netquorum.southbound.rules.SwitchoverIndex;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
@@ -80,6 +83,7 @@ public final class Southbound {
       GateListener gateListener,
       ConnectionListener connectionListener,
       SwitchObserver observer,
+      LinkStateTable linkStates,
       IntFunction<Map<SwitchCondition, String>> publishedConditions,
       MeterBurst meterBurst,
       HandoffTable handoffTable,
@@ -122,6 +126,9 @@ public final class Southbound {
                     () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             report -> toStateThread.execute(() -> gateListener.onGateReported(report)),
             observer,
+            new SwitchoverIndex(
+                switchScheduler,
+                GatedLinkStates.forExistingPaths(linkStates, reservations::getGates)),
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
             new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount),
             linkProbes);

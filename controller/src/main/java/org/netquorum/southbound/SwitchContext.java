@@ -21,6 +21,7 @@ import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.probe.LinkProbes;
 import org.netquorum.southbound.rules.LostRuleReporter;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
+import org.netquorum.southbound.rules.SwitchoverIndex;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
 
@@ -47,6 +48,7 @@ public record SwitchContext(
     LostLabelListener lostLabelListener,
     GateListener gateListener,
     SwitchObserver observer,
+    SwitchoverIndex switchovers,
     DuplicateDetector duplicates,
     SurplusRuleLimiter surplusRules,
     LinkProbes linkProbes) {

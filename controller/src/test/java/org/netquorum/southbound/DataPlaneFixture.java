@@ -15,9 +15,11 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
@@ -68,6 +70,9 @@ public final class DataPlaneFixture {
 
   /** Returns the split hop of a new path with these links, or {@link #PER_HOP}. */
   public ToIntFunction<int[]> splitHopSelector = _ -> PER_HOP;
+
+  /** Whether a random workload protects reservations. */
+  boolean hasStandbys;
 
   public BooleanSupplier messageLoss = () -> false;
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
@@ -370,66 +375,145 @@ public final class DataPlaneFixture {
     return slot;
   }
 
+  /** Keeps the standby only if it is booked at {@code bandwidthMbps}. */
   public void reroute(int slot, long bandwidthMbps, int... route) {
-    List<PathVersion> paths = new ArrayList<>(records.get(slot).paths());
-    paths.add(createPath(records.get(slot).demand(), bandwidthMbps, route));
-    revise(slot, Phase.ACTIVE, bandwidthMbps, paths);
+    ReservationRecord record = records.get(slot);
+    PathVersion path = createPath(record.demand(), bandwidthMbps, route);
+    List<Leg> legs = appendPath(record.legs(), LegRole.FORWARD_PRIMARY, path);
+    legs.replaceAll(leg ->
+        leg.isActive() && leg.getCurrentPath().bookedMbps() < bandwidthMbps
+            ? deactivateLeg(leg)
+            : leg);
+    revise(slot, Phase.ACTIVE, bandwidthMbps, legs);
+  }
+
+  /** Commits a new standby for an active record. */
+  void protect(int slot, int... route) {
+    ReservationRecord record = records.get(slot);
+    PathVersion path = createPath(record.demand(), record.bandwidthMbps(), route);
+    revise(
+        slot,
+        Phase.ACTIVE,
+        record.bandwidthMbps(),
+        appendPath(record.legs(), LegRole.FORWARD_STANDBY, path));
+  }
+
+  void unprotect(int slot) {
+    ReservationRecord record = records.get(slot);
+    revise(slot, record.phase(), record.bandwidthMbps(), deactivateStandby(record.legs()));
+  }
+
+  /** Commits the confirmed standby as the primary path, and leaves the record unprotected. */
+  void promote(int slot) {
+    ReservationRecord record = records.get(slot);
+    Leg standby = record.findStandbyLeg();
+    revise(
+        slot,
+        Phase.ACTIVE,
+        record.bandwidthMbps(),
+        List.of(
+            new Leg(LegRole.FORWARD_PRIMARY, true, standby.confirmedRevision(), standby.paths()),
+            new Leg(LegRole.FORWARD_STANDBY, false, toSequence(log.size()), record.paths())));
+  }
+
+  /** Returns the paths of all legs, or none if {@code record} is null. */
+  static List<PathVersion> listPaths(ReservationRecord record) {
+    return record == null ? List.of() : record.listHeldPaths();
+  }
+
+  private static List<Leg> appendPath(List<Leg> legs, LegRole role, PathVersion path) {
+    List<Leg> changed = new ArrayList<>(legs);
+    int index = role.isStandby() ? 1 : 0;
+    if (index == changed.size()) {
+      changed.add(new Leg(role, false, 0, List.of()));
+    }
+    List<PathVersion> paths = new ArrayList<>(changed.get(index).paths());
+    paths.add(path);
+    changed.set(index, new Leg(role, true, changed.get(index).confirmedRevision(), paths));
+    return changed;
+  }
+
+  private static List<Leg> deactivateStandby(List<Leg> legs) {
+    return legs.stream().map(leg -> leg.role().isStandby() ? deactivateLeg(leg) : leg).toList();
+  }
+
+  private static Leg deactivateLeg(Leg leg) {
+    return new Leg(leg.role(), false, leg.confirmedRevision(), leg.paths());
   }
 
   void resize(int slot, long bandwidthMbps) {
-    List<PathVersion> paths = new ArrayList<>(records.get(slot).paths());
-    PathVersion last = paths.removeLast();
-    paths.add(changeBooking(last, Math.max(last.bookedMbps(), bandwidthMbps)));
-    revise(slot, Phase.ACTIVE, bandwidthMbps, paths);
+    List<Leg> legs = new ArrayList<>(records.get(slot).legs());
+    legs.replaceAll(leg -> {
+      List<PathVersion> paths = new ArrayList<>(leg.paths());
+      if (leg.isActive()) {
+        PathVersion last = paths.removeLast();
+        paths.add(changeBooking(last, Math.max(last.bookedMbps(), bandwidthMbps)));
+      }
+      return new Leg(leg.role(), leg.isActive(), leg.confirmedRevision(), paths);
+    });
+    revise(slot, Phase.ACTIVE, bandwidthMbps, legs);
   }
 
   void deactivate(int slot, Phase phase) {
-    revise(slot, phase, records.get(slot).bandwidthMbps(), records.get(slot).paths());
+    ReservationRecord record = records.get(slot);
+    revise(
+        slot,
+        phase,
+        record.bandwidthMbps(),
+        record.legs().stream().map(DataPlaneFixture::deactivateLeg).toList());
   }
 
-  /** Commits the retirement of a confirmed revision, if it is still the latest. */
-  void retire(int slot, long revision) {
+  /** Commits the retirement of a leg's confirmed revision, if it is still the latest. */
+  void retire(int slot, LegRole role, long revision) {
     commitAppended();
     ReservationRecord record = records.get(slot);
-    if (record == null || record.revision() != revision || record.isConfirmed()) {
+    Leg leg = record == null ? null : record.findLeg(role);
+    if (leg == null || record.revision() != revision || leg.confirmedRevision() == revision) {
       return;
     }
-    PathVersion path = record.getCurrentPath();
+    PathVersion path = leg.getCurrentPath();
     List<PathVersion> paths =
         path == null ? List.of() : List.of(changeBooking(path, record.bandwidthMbps()));
-    commit(
-        slot,
-        record.phase() == Phase.RELEASED
-            ? null
-            : copy(record, record.phase(), record.bandwidthMbps(), revision, revision, paths));
+    List<Leg> legs = new ArrayList<>(record.legs());
+    legs.set(legs.indexOf(leg), new Leg(role, leg.isActive(), revision, paths));
+    legs.removeIf(other -> other.role().isStandby() && other.paths().isEmpty());
+    ReservationRecord after = copy(record, record.phase(), record.bandwidthMbps(), revision, legs);
+    commit(slot, record.phase() == Phase.RELEASED && after.isConfirmed() ? null : after);
   }
 
   /** Commits the renewal of a path, if it is confirmed and current. */
   void renewPath(int slot, long pathRevision) {
-    if (isConfirmedPath(slot, pathRevision)) {
+    if (findConfirmedLeg(slot, pathRevision) != null) {
       commitAppended();
     }
-    if (isConfirmedPath(slot, pathRevision)) {
+    Leg leg = findConfirmedLeg(slot, pathRevision);
+    if (leg != null) {
       ReservationRecord record = records.get(slot);
-      PathVersion path = record.getCurrentPath();
-      long revision = toSequence(log.size() + 1);
-      invariants.onRenewed(pathRevision, revision);
-      revise(
-          slot,
-          Phase.ACTIVE,
-          record.bandwidthMbps(),
-          List.of(
-              new PathVersion(
-                  revision, path.links(), path.labels(), path.bookedMbps(), path.segments())));
+      List<PathVersion> paths = List.of(renewRevision(leg.getCurrentPath()));
+      List<Leg> legs = new ArrayList<>(record.legs());
+      legs.set(legs.indexOf(leg), new Leg(leg.role(), true, leg.confirmedRevision(), paths));
+      revise(slot, Phase.ACTIVE, record.bandwidthMbps(), legs);
     }
   }
 
-  private boolean isConfirmedPath(int slot, long pathRevision) {
+  private PathVersion renewRevision(PathVersion path) {
+    long revision = toSequence(log.size() + 1);
+    invariants.onRenewed(path.revision(), revision);
+    return new PathVersion(
+        revision, path.links(), path.labels(), path.bookedMbps(), path.segments());
+  }
+
+  private Leg findConfirmedLeg(int slot, long pathRevision) {
     ReservationRecord record = records.get(slot);
-    return record != null
-        && record.getCurrentPath() != null
-        && record.getCurrentPath().revision() == pathRevision
-        && pathRevision <= record.confirmedRevision();
+    return record == null
+        ? null
+        : record.legs().stream()
+            .filter(leg ->
+                leg.isActive()
+                    && leg.getCurrentPath().revision() == pathRevision
+                    && pathRevision <= leg.confirmedRevision())
+            .findAny()
+            .orElse(null);
   }
 
   private static PathVersion changeBooking(PathVersion path, long bookedMbps) {
@@ -437,38 +521,27 @@ public final class DataPlaneFixture {
         path.revision(), path.links(), path.labels(), bookedMbps, path.segments());
   }
 
-  private void revise(int slot, Phase phase, long bandwidthMbps, List<PathVersion> paths) {
-    ReservationRecord record = records.get(slot);
-    commit(
-        slot,
-        copy(
-            record,
-            phase,
-            bandwidthMbps,
-            toSequence(log.size() + 1),
-            record.confirmedRevision(),
-            paths));
+  private void revise(int slot, Phase phase, long bandwidthMbps, List<Leg> legs) {
+    commit(slot, copy(records.get(slot), phase, bandwidthMbps, toSequence(log.size() + 1), legs));
   }
 
   private ReservationRecord copy(
-      ReservationRecord record,
-      Phase phase,
-      long bandwidthMbps,
-      long revision,
-      long confirmedRevision,
-      List<PathVersion> paths) {
+      ReservationRecord record, Phase phase, long bandwidthMbps, long revision, List<Leg> legs) {
+    List<PathVersion> paths = legs.getFirst().paths();
     return new ReservationRecord(
         record.id(),
         record.slot(),
         record.createdRevision(),
         record.demand(),
         record.bindingLabel(),
+        /* reverseBindingLabel= */ 0,
         phase,
+        DownReason.NONE,
         bandwidthMbps,
         revision,
-        confirmedRevision,
         log.size() + 1,
-        List.copyOf(paths),
+        /* changedAtMillis= */ 0,
+        List.copyOf(legs),
         /* awaitedRevision= */ 0,
         /* supersededRevision= */ 0,
         paths.isEmpty() ? record.lastHopCount() : paths.getLast().links().length);
@@ -513,9 +586,7 @@ public final class DataPlaneFixture {
     usedSlots.set(slot, after != null);
     List<LabelRule> added = List.copyOf(allocatedRules);
     allocatedRules.clear();
-    List<LabelRule> removed =
-        segments.replacePaths(
-            before == null ? List.of() : before.paths(), after == null ? List.of() : after.paths());
+    List<LabelRule> removed = segments.replacePaths(listPaths(before), listPaths(after));
     log.add(controller -> controller.applyRecord(slot, after, added, removed));
     invariants.onCommitted(before, after);
   }

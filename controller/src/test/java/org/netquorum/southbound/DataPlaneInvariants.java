@@ -97,7 +97,7 @@ public final class DataPlaneInvariants {
    */
   private void checkHopChange(FlowMatch match, Command command) {
     for (ReservationRecord record : findRecordsWithLabel(match.label())) {
-      for (PathVersion path : record.paths()) {
+      for (PathVersion path : DataPlaneFixture.listPaths(record)) {
         if (Arrays.stream(path.labels()).anyMatch(label -> label == match.label())) {
           require(hasEarlyRules || command instanceof AddRule, "NoValidRuleRemoved", command);
           for (FlowRule ingress : findIngressRules(record)) {
@@ -149,7 +149,7 @@ public final class DataPlaneInvariants {
 
   /** Returns the paths to which {@code ingress} leads. They have the same links. */
   private List<PathVersion> findPaths(ReservationRecord record, FlowRule ingress) {
-    return record.paths().stream()
+    return DataPlaneFixture.listPaths(record).stream()
         .filter(path ->
             fixture.inventory.getSourcePort(path.links()[0]) == ingress.outPort()
                 && Arrays.equals(path.getPushedLabels(), ingress.getLabels()))
@@ -207,8 +207,9 @@ public final class DataPlaneInvariants {
     } else {
       recordsByCookie.put(after.createdRevision(), after);
     }
-    if (after != null && after.getCurrentPath() != null) {
-      recordRestartCounts(after.getCurrentPath().revision());
+    DataPlaneFixture.listPaths(after).forEach(path -> recordRestartCounts(path.revision()));
+    if (before != null && after != null && before.findStandbyLeg() != null) {
+      inheritRestartCounts(before, after);
     }
     if (before != null) {
       FakeSwitch source = fixture.getSwitch(before.demand().source());
@@ -216,10 +217,32 @@ public final class DataPlaneInvariants {
     }
   }
 
+  /**
+   * A leg can retire the path in use while the other leg has an unconfirmed path on the same
+   * segments. The ingress rule then leads to that one, and has not changed.
+   */
+  private void inheritRestartCounts(ReservationRecord before, ReservationRecord after) {
+    for (FlowRule ingress : findIngressRules(before)) {
+      List<PathVersion> remaining = findPaths(after, ingress);
+      for (PathVersion retired : findPaths(before, ingress)) {
+        if (remaining.stream().allMatch(path -> path.revision() != retired.revision())) {
+          remaining.stream()
+              .filter(path ->
+                  after.legs().stream()
+                      .anyMatch(leg ->
+                          leg.paths().contains(path) && path.revision() > leg.confirmedRevision()))
+              .filter(_ -> hasRestartedSwitch(retired))
+              .forEach(path ->
+                  restartCounts.put(path.revision(), restartCounts.get(retired.revision())));
+        }
+      }
+    }
+  }
+
   private static IntStream streamLabels(ReservationRecord record) {
     return record == null
         ? IntStream.empty()
-        : record.paths().stream()
+        : DataPlaneFixture.listPaths(record).stream()
             .filter(path -> path.segments() == null)
             .flatMapToInt(path -> Arrays.stream(path.labels()));
   }
@@ -320,14 +343,17 @@ public final class DataPlaneInvariants {
       PathVersion path = record.getCurrentPath();
       if (path != null) {
         List<FlowRule> ingress = findIngressRules(record);
+        PathVersion standby = record.getStandbyPath();
         require(
-            ingress.size() == 1 && isDelivered(record, path, ingress.getFirst()),
+            ingress.size() == 1
+                && (isDelivered(record, path, ingress.getFirst())
+                    || (standby != null && isDelivered(record, standby, ingress.getFirst()))),
             "Convergence",
             record);
         FakeSwitch source = fixture.getSwitch(record.demand().source());
         long rateKbps = source.meterRates.get(ingress.getFirst().meterId());
         require(rateKbps == record.bandwidthMbps() * 1000, "Convergence", record);
-        ruleCount += (path.segments() == null ? path.links().length : 0) + 1;
+        ruleCount += (int) streamLabels(record).count() + 1;
         meterCount++;
       } else {
         require(

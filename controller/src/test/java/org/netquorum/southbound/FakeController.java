@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.consensus.ReplicatedLog;
@@ -61,6 +62,7 @@ public final class FakeController
   final int id;
   final PausableScheduler scheduler;
   final Southbound southbound;
+  final FakeLinkStates linkStates = new FakeLinkStates();
   final Set<Integer> connectedSwitches = new HashSet<>();
 
   /** The observer calls other than {@link #onVerified}, as text. */
@@ -139,13 +141,14 @@ public final class FakeController
             this,
             this,
             this,
-            (slot, _, revision) -> fixture.retire(slot, revision),
+            fixture::retire,
             fixture::setLearnedLimit,
             fixture::renewPath,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             gateReports::add,
             connectionListener,
             this,
+            linkStates,
             this::findPublishedConditions,
             fixture.meterBurst,
             HandoffTable.DEFAULT,
@@ -220,6 +223,11 @@ public final class FakeController
   @Override
   public PortGates getGates() {
     return gates;
+  }
+
+  @Override
+  public void setLinkFailureListener(IntConsumer listener) {
+    linkStates.failureListener = listener;
   }
 
   void applyOwner(int switchIndex, Owner owner) {

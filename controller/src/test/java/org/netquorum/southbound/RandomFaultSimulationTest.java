@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.Demand;
+import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
@@ -44,6 +45,17 @@ class RandomFaultSimulationTest {
   @Test
   void invariantsHoldAndTablesConvergeWithSegments() {
     runSeeds(() -> startWithSegments(SeededBug.NONE), true, SEED_COUNT);
+  }
+
+  @Test
+  void invariantsHoldAndTablesConvergeWithStandbys() {
+    runSeeds(() -> enableStandbys(startWithSegments(SeededBug.NONE)), true, SEED_COUNT / 2);
+    runSeeds(() -> enableStandbys(DataPlaneFixture.startWithFlowCacheLag()), false, SEED_COUNT / 4);
+  }
+
+  private static DataPlaneFixture enableStandbys(DataPlaneFixture fixture) {
+    fixture.hasStandbys = true;
+    return fixture;
   }
 
   /**
@@ -94,7 +106,10 @@ class RandomFaultSimulationTest {
     fixture.messageLoss = () -> random.nextInt(10) == 0;
     fixture.switches.forEach(fake -> fake.refusal = _ -> random.nextInt(50) == 0);
     for (int step = 0; step < STEP_COUNT; step++) {
-      if (withEarlyRules && random.nextInt(3) == 0) {
+      if (fixture.hasStandbys && random.nextInt(3) == 0) {
+        changeProtection(fixture, random);
+        changeView(fixture, random);
+      } else if (withEarlyRules && random.nextInt(3) == 0) {
         replicateEntries(fixture, random);
       } else if (random.nextInt(4) == 0) {
         injectFault(fixture, random);
@@ -176,6 +191,32 @@ class RandomFaultSimulationTest {
       case 9 -> controller.scheduler.execute(controller::loadSnapshot);
       case 10, 11 -> fixture.connectAll();
       default -> repairFaults(fixture);
+    }
+  }
+
+  private static void changeProtection(DataPlaneFixture fixture, RandomGenerator random) {
+    List<ReservationRecord> active =
+        fixture.records.values().stream().filter(r -> r.phase() == Phase.ACTIVE).toList();
+    if (active.isEmpty()) {
+      return;
+    }
+    ReservationRecord record = active.get(random.nextInt(active.size()));
+    Demand demand = record.demand();
+    switch (record.isPathConfirmed(/* isStandby= */ true) ? random.nextInt(4) : random.nextInt(2)) {
+      case 0 -> fixture.unprotect(record.slot());
+      case 1, 2 ->
+          fixture.protect(
+              record.slot(), createRoute(demand.source(), demand.destination(), random));
+      default -> fixture.promote(record.slot());
+    }
+  }
+
+  /** The controllers disagree, so a new owner may reverse the switchover of the previous one. */
+  private static void changeView(DataPlaneFixture fixture, RandomGenerator random) {
+    FakeController controller = fixture.getController(1 + random.nextInt(CONTROLLER_COUNT));
+    controller.linkStates.isFresh = random.nextInt(5) != 0;
+    for (int link = 0; link < DataPlaneFixture.DIRECTED_LINK_COUNT; link += 2) {
+      controller.linkStates.setState(link, random.nextInt(5) == 0 ? LinkState.DOWN : LinkState.UP);
     }
   }
 

@@ -51,7 +51,7 @@ class SegmentMutationTest {
           ~ .revision() <= sequence ~ .revision() <= sequence + 1 \
           ~ rules.EarlyRuleTest ~ ruleOutlivesItsLogIndexUntilItsSequenceNumberIsApplied ~ but was
           wait again after a logged confirmation ~ confirmation/HopConfirmationTracker \
-          ~ path.revision() <= record.confirmedRevision() ~ false \
+          ~ if (!awaitsConfirmation(leg)) ~ if (false) \
           ~ SharedSegmentTest ~ loggedConfirmationLetsARestartedIngressWriteItsRuleWithoutMessages ~ Convergence
           delete a shared rule with the path that allocated it ~ rules/HopRuleFeed \
           ~ !before.hasSegments(path) ~ true \
@@ -59,6 +59,18 @@ class SegmentMutationTest {
           raise the meter of a retiring path ~ rules/IngressState \
           ~ if (isOnPath && installedRateKbps != ABSENT) ~ if (installedRateKbps != ABSENT && (isOnPath || !isReady)) \
           ~ SharedSegmentTest ~ meterDoesNotRiseWhileTheIngressUsesARetiringPath ~ BookedIngress|but was
+          switch over to an unconfirmed standby ~ rules/IngressState \
+          ~ isReady(record, record.legs().getLast(), standbyHops) ~ true \
+          ~ SwitchoverTest ~ unconfirmedStandbyTakesNoTrafficAndDelaysOnlyItsOwnLeg ~ IngressLast
+          return on a stale view ~ rules/PathCondition \
+          ~ LinkState state = linkStates.getState(link); ~ LinkState state = linkStates.getReportedState(link); \
+          ~ SwitchoverTest ~ lastReportsSufficeToLeaveThePrimaryButNotToReturn ~ but was
+          queue a switchover behind other changes ~ rules/Reconciler \
+          ~ phase == EntryPriority.NEW && entry.isUrgent() ~ false \
+          ~ SwitchoverTest ~ switchoverPrecedesTheBacklogOfItsSwitch ~ but was
+          confirm a leg by the hops of its partner ~ rules/IngressState \
+          ~ leg.role().isStandby() ? standbyHops : hops ~ hops \
+          ~ SwitchoverTest ~ unconfirmedStandbyTakesNoTrafficAndDelaysOnlyItsOwnLeg ~ but was
           """)
   void brokenRuleFailsItsTest(
       String bug,

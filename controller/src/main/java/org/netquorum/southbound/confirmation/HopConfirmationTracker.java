@@ -11,8 +11,9 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.Leg;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.OwnerTable;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.Scheduler;
 
@@ -90,34 +91,40 @@ public final class HopConfirmationTracker implements HopExchange.Listener {
     scheduler.repeat(MAX_QUERY_PERIOD_NANOS, this::discardUnused);
   }
 
+  /** Returns whether {@code leg} has a current path whose confirmation is not logged. */
+  public static boolean awaitsConfirmation(Leg leg) {
+    return leg.isActive() && !leg.isPathConfirmed();
+  }
+
   /**
    * Starts to collect the confirmations of {@code rules}, which are those of the current path of
-   * {@code record}. The term of {@code decision} may be later than that of the path.
+   * the leg {@code role}. The term of {@code decision} may be later than that of the path.
    */
-  public void putPath(ReservationRecord record, DecisionPosition decision, List<LabelRule> rules) {
-    AwaitedPath previous = pathsByLeg.get(computeLegKey(record));
+  public void putPath(
+      ReservationRecord record, LegRole role, DecisionPosition decision, List<LabelRule> rules) {
+    AwaitedPath previous = pathsByLeg.get(computeLegKey(record, role));
     if (previous == null || previous.decision.sequence() != decision.sequence()) {
-      removePaths(record);
+      removePath(record, role);
       AwaitedPath path = new AwaitedPath(record.demand().source(), decision, rules);
-      pathsByLeg.put(computeLegKey(record), path);
+      pathsByLeg.put(computeLegKey(record, role), path);
       updateConfirmations(path);
     }
   }
 
   /**
-   * Returns the status of the hops of {@code path}. While they are not confirmed, it runs {@code
-   * listener} when the status changes and at each repeated query.
+   * Returns the status of the hops of the current path of {@code leg}. While they are not
+   * confirmed, it runs {@code listener} when the status changes and at each repeated query.
    *
    * @param queriesAtOnce whether an earlier owner or session got the unasked confirmations
    */
   public HopStatus awaitHops(
-      ReservationRecord record, PathVersion path, boolean queriesAtOnce, Runnable listener) {
+      ReservationRecord record, Leg leg, boolean queriesAtOnce, Runnable listener) {
     // A logged confirmation proves that an ingress owner has had those of all hops.
-    if (path.revision() <= record.confirmedRevision()) {
+    if (!awaitsConfirmation(leg)) {
       return HopStatus.CONFIRMED;
     }
-    AwaitedPath awaited = pathsByLeg.get(computeLegKey(record));
-    if (awaited == null || awaited.decision.sequence() != path.revision()) {
+    AwaitedPath awaited = pathsByLeg.get(computeLegKey(record, leg.role()));
+    if (awaited == null || awaited.decision.sequence() != leg.paths().getLast().revision()) {
       return HopStatus.PENDING; // The switch has another owner.
     }
     boolean hasLostConfirmation = updateConfirmations(awaited);
@@ -137,31 +144,33 @@ public final class HopConfirmationTracker implements HopExchange.Listener {
     return awaited.queryPeriodNanos > FIRST_QUERY_NANOS ? HopStatus.OVERDUE : HopStatus.PENDING;
   }
 
-  /** Ends the wait for a path of {@code record}, but keeps its confirmations for a later wait. */
+  /** Ends the waits for the paths of {@code record}, but keeps their confirmations. */
   public void cancelWait(ReservationRecord record) {
-    AwaitedPath path = findPath(record);
-    if (path != null) {
-      endWait(path);
+    for (Leg leg : record.legs()) {
+      AwaitedPath path = findPath(record, leg.role());
+      if (path != null) {
+        endWait(path);
+      }
     }
   }
 
-  /** Forgets the paths of {@code record}. */
-  public void removePaths(ReservationRecord record) {
-    AwaitedPath path = findPath(record);
+  /** Forgets the path of a leg, which {@code record} may have lost. */
+  public void removePath(ReservationRecord record, LegRole role) {
+    AwaitedPath path = findPath(record, role);
     if (path != null) {
-      pathsByLeg.remove(computeLegKey(record));
+      pathsByLeg.remove(computeLegKey(record, role));
       releasePath(path);
     }
   }
 
   /** Returns null also if the leg has a path of a later revision of the slot. */
-  private @Nullable AwaitedPath findPath(ReservationRecord record) {
-    AwaitedPath path = pathsByLeg.get(computeLegKey(record));
+  private @Nullable AwaitedPath findPath(ReservationRecord record, LegRole role) {
+    AwaitedPath path = pathsByLeg.get(computeLegKey(record, role));
     return path != null && path.decision.sequence() <= record.revision() ? path : null;
   }
 
-  private static long computeLegKey(ReservationRecord record) {
-    return (long) record.legs().getFirst().role().ordinal() << Integer.SIZE | record.slot();
+  private static long computeLegKey(ReservationRecord record, LegRole role) {
+    return (long) role.ordinal() << Integer.SIZE | record.slot();
   }
 
   private void endWait(AwaitedPath path) {

@@ -1,9 +1,9 @@
 package org.netquorum.southbound.rules;
 
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
-import org.netquorum.model.ReservationRecord;
 
 /** The order in which missing rules and meters get the free entries of a switch. */
 public enum EntryPriority {
@@ -17,13 +17,13 @@ public enum EntryPriority {
   /** See {@link CapacityProbe}. */
   PROBE;
 
-  /** Returns the priority of the rules of {@code path}; {@code record} is one direction. */
-  static EntryPriority of(ReservationRecord record, PathVersion path) {
-    PathVersion current = record.getCurrentPath();
+  /** Returns the priority of the rules of {@code path}, which belongs to {@code leg}. */
+  static EntryPriority of(Leg leg, PathVersion path) {
+    PathVersion current = leg.getCurrentPath();
     return of(
         path.revision(),
-        record.confirmedRevision(),
-        record.paths().getFirst().revision(),
+        leg.confirmedRevision(),
+        leg.paths().getFirst().revision(),
         current != null && current.revision() == path.revision());
   }
 

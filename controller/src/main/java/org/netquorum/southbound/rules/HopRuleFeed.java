@@ -6,6 +6,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationTable;
@@ -67,7 +68,7 @@ final class HopRuleFeed {
           path = before.getNextPath(path)) {
         if (!before.hasSegments(path)
             && hasSelectedRule(before, path, selection)
-            && !hasSamePath(after, before, path)) {
+            && findSamePath(after, before, path) == EncodedRecord.NO_PATH) {
           long revision = before.getPathRevision(path);
           selection.forEachRuleId(
               reservations.getInventory(), before.decodePath(path), id -> removeRule(id, revision));
@@ -79,11 +80,12 @@ final class HopRuleFeed {
   private void sendPath(
       @Nullable EncodedRecord before, EncodedRecord after, int path, SwitchSelection selection) {
     EntryPriority priority = EntryPriority.of(after, path);
-    boolean isNew = !hasSamePath(before, after, path);
+    int earlierPath = findSamePath(before, after, path);
+    boolean isNew = earlierPath == EncodedRecord.NO_PATH;
     boolean wasConfirmed =
         before != null
             && !isNew
-            && after.getPathRevision(path) <= before.getConfirmedRevision(after.getPathRole(path));
+            && EntryPriority.of(before, earlierPath) == EntryPriority.CONFIRMED;
     if (!isNew && (wasConfirmed || priority != EntryPriority.CONFIRMED)) {
       return;
     }
@@ -106,7 +108,8 @@ final class HopRuleFeed {
             owners.getOwner(after.getIngress(after.getPathRole(path))).controllerId(),
             new DecisionPosition(log.getAppliedTerm(), decoded.revision()),
             priority,
-            after.getAwaitedRevision() != 0 || after.getConfirmedRevision() == 0);
+            after.getAwaitedRevision() != 0
+                || after.getConfirmedRevision(LegRole.FORWARD_PRIMARY) == 0);
     selection.forEachRuleId(
         inventory,
         decoded,
@@ -126,13 +129,15 @@ final class HopRuleFeed {
     return false;
   }
 
-  private static boolean hasSamePath(
-      @Nullable EncodedRecord other, EncodedRecord record, int path) {
+  /** Returns {@code path} of {@code record} in {@code other}, where it may have another role. */
+  private static int findSamePath(@Nullable EncodedRecord other, EncodedRecord record, int path) {
     if (other == null || other.getCreatedRevision() != record.getCreatedRevision()) {
-      return false;
+      return EncodedRecord.NO_PATH;
     }
-    int otherPath = other.findPath(record.getPathRole(path), record.getPathRevision(path));
+    int otherPath = other.findSamePath(record, path);
     return otherPath != EncodedRecord.NO_PATH
-        && other.getHopCount(otherPath) == record.getHopCount(path);
+            && other.getHopCount(otherPath) == record.getHopCount(path)
+        ? otherPath
+        : EncodedRecord.NO_PATH;
   }
 }

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
@@ -29,8 +31,11 @@ final class IngressEntry extends RuleEntry {
   private final FlowMatch match;
   private final List<ReservationRecord> records = new ArrayList<>(1);
 
-  /** The records whose current revision was reported since the listing. */
-  private final IntSet reportedSlots = new IntArraySet(0);
+  /** The {@link #computeLegKey} of each leg whose revision was reported since the listing. */
+  private final IntSet reportedLegs = new IntArraySet(0);
+
+  /** Null unless the table is attached, and the active record has a standby leg. */
+  private SwitchoverIndex.@Nullable Registration switchover;
 
   private @Nullable FlowRule installedRule;
 
@@ -87,11 +92,14 @@ final class IngressEntry extends RuleEntry {
       records.add(record);
     }
     if (previous == null || previous.revision() != record.revision()) {
-      reportedSlots.remove(record.slot());
+      forgetReports(record);
     }
-    PathVersion path = record.getCurrentPath();
-    if (path == null || path.revision() <= record.confirmedRevision()) {
-      getContext().hopConfirmations().removePaths(record);
+    for (Leg leg :
+        (previous != null && previous.findStandbyLeg() != null ? previous : record).legs()) {
+      Leg current = record.findLeg(leg.role());
+      if (current == null || !HopConfirmationTracker.awaitsConfirmation(current)) {
+        getContext().hopConfirmations().removePath(record, leg.role());
+      }
     }
     updateCoverage();
     if (table.isAttached() && (previous == null || previous.getCurrentPath() == null)) {
@@ -102,9 +110,18 @@ final class IngressEntry extends RuleEntry {
 
   void removeRecord(ReservationRecord record) {
     records.removeIf(held -> held.slot() == record.slot());
-    reportedSlots.remove(record.slot());
-    getContext().hopConfirmations().removePaths(record);
+    forgetReports(record);
+    record.legs().forEach(leg -> getContext().hopConfirmations().removePath(record, leg.role()));
     updateCoverage();
+  }
+
+  private void forgetReports(ReservationRecord record) {
+    reportedLegs.remove(computeLegKey(record, /* isStandby= */ false));
+    reportedLegs.remove(computeLegKey(record, /* isStandby= */ true));
+  }
+
+  private static int computeLegKey(ReservationRecord record, boolean isStandby) {
+    return isStandby ? ~record.slot() : record.slot();
   }
 
   private int findIndex(int slot) {
@@ -118,7 +135,8 @@ final class IngressEntry extends RuleEntry {
   @Override
   void reset() {
     super.reset();
-    reportedSlots.clear();
+    reportedLegs.clear();
+    closeSwitchover();
     coverage = Coverage.UNRESERVED;
     isStopRefused = false;
     isDeleting = false;
@@ -180,10 +198,16 @@ final class IngressEntry extends RuleEntry {
     if (record == null || record.getCurrentPath() == null) {
       return EntryPriority.NEW;
     }
-    EntryPriority priority = EntryPriority.of(record, record.paths().getFirst());
+    Leg primary = record.legs().getFirst();
+    EntryPriority priority = EntryPriority.of(primary, primary.paths().getFirst());
     return priority == EntryPriority.CONFIRMED
         ? priority
-        : EntryPriority.of(record, record.paths().getLast());
+        : EntryPriority.of(primary, primary.paths().getLast());
+  }
+
+  @Override
+  boolean isUrgent() {
+    return switchover != null && switchover.isInstalledPathDown();
   }
 
   @Override
@@ -193,22 +217,11 @@ final class IngressEntry extends RuleEntry {
       if (state.hops() == HopStatus.CONFIRMED && !record.isConfirmed()) {
         PathStage.HOPS_CONFIRMED.log(record.slot());
       }
-      if (!record.isConfirmed()
-          && !awaitsObsoleteRule(record)
-          && state.isReflected(record)
-          && reportedSlots.add(record.slot())) {
-        PathStage.WRITTEN.log(record.slot());
-        InstallListener listener = getContext().installListener();
-        table
-            .getRevalidations()
-            .runAfterChange(
-                changeNumber,
-                () -> {
-                  PathStage.REVALIDATED.log(record.slot());
-                  listener.onIngressConfirmed(record.slot(), record.getRole(), record.revision());
-                });
+      if (!record.isConfirmed() && !awaitsObsoleteRule(record)) {
+        confirmLegs(state, record);
       }
     }
+    updateSwitchover(state);
     if (state.overlaps().hasRefusedNarrower() || state.hops() == HopStatus.OVERDUE) {
       reportIfRuleMissing(state);
     }
@@ -216,6 +229,44 @@ final class IngressEntry extends RuleEntry {
     return awaitsRevalidation(state, desired.meter()) || isPaced(desired.meter())
         ? new DesiredState(desired.rule(), null, desired.fallbackRule())
         : desired;
+  }
+
+  private void confirmLegs(IngressState state, ReservationRecord record) {
+    InstallListener listener = getContext().installListener();
+    for (Leg leg : record.legs()) {
+      if (leg.confirmedRevision() != record.revision()
+          && state.isReflected(record, leg)
+          && reportedLegs.add(computeLegKey(record, leg.role().isStandby()))) {
+        PathStage.WRITTEN.log(record.slot());
+        table
+            .getRevalidations()
+            .runAfterChange(
+                changeNumber,
+                () -> {
+                  PathStage.REVALIDATED.log(record.slot());
+                  listener.onIngressConfirmed(record.slot(), leg.role(), record.revision());
+                });
+      }
+    }
+  }
+
+  private void updateSwitchover(IngressState state) {
+    ReservationRecord record = IngressState.findUnreleased(records);
+    if (record == null || record.getCurrentPath() == null || record.findStandbyLeg() == null) {
+      closeSwitchover();
+      return;
+    }
+    if (switchover == null) {
+      switchover = getContext().switchovers().new Registration(this);
+    }
+    switchover.update(record, state.findInstalledPath(record));
+  }
+
+  private void closeSwitchover() {
+    if (switchover != null) {
+      switchover.close();
+      switchover = null;
+    }
   }
 
   private boolean awaitsObsoleteRule(ReservationRecord record) {
@@ -238,6 +289,7 @@ final class IngressEntry extends RuleEntry {
 
   private IngressState collectState() {
     SwitchContext context = getContext();
+    ReservationRecord record = IngressState.findUnreleased(records);
     return new IngressState(
         table.getPipeline(),
         context.inventory().get(),
@@ -248,7 +300,11 @@ final class IngressEntry extends RuleEntry {
         getInstalledRateKbps(),
         getSpareMeterId(),
         table.getMeters().getRate(getSpareMeterId()),
-        awaitHops(),
+        record == null ? HopStatus.PENDING : awaitHops(record, record.legs().getFirst()),
+        record == null || record.getStandbyPath() == null
+            ? null
+            : awaitHops(record, record.legs().getLast()),
+        context.switchovers().getLinkStates(),
         collectOverlaps());
   }
 
@@ -260,17 +316,14 @@ final class IngressEntry extends RuleEntry {
   }
 
   /** A new path also waits for the static rules of its ingress. */
-  private HopStatus awaitHops() {
-    ReservationRecord record = IngressState.findUnreleased(records);
-    PathVersion path = record == null ? null : record.getCurrentPath();
-    if (record == null
-        || path == null
-        || (path.revision() > record.confirmedRevision() && !awaitStaticRules())) {
+  private HopStatus awaitHops(ReservationRecord record, Leg leg) {
+    PathVersion path = leg.getCurrentPath();
+    if (path == null || (HopConfirmationTracker.awaitsConfirmation(leg) && !awaitStaticRules())) {
       return HopStatus.PENDING;
     }
     boolean isPathInUse =
         installedRule != null && installedRule.outLabel() == RuleLayout.getFirstLabel(path);
-    return getContext().hopConfirmations().awaitHops(record, path, isPathInUse, this);
+    return getContext().hopConfirmations().awaitHops(record, leg, isPathInUse, this);
   }
 
   private Overlaps collectOverlaps() {
@@ -362,10 +415,17 @@ final class IngressEntry extends RuleEntry {
     table.enqueue(this);
   }
 
-  /** Reports each path of the active record that the switch does not forward to. */
+  /**
+   * Reports each primary path of the active record that the switch does not forward to, unless it
+   * forwards to the standby.
+   */
   private void reportIfRuleMissing(IngressState state) {
     ReservationRecord record = IngressState.findUnreleased(records);
-    if (record != null && record.getCurrentPath() != null) {
+    if (record == null || record.getCurrentPath() == null) {
+      return;
+    }
+    PathVersion standby = record.getStandbyPath();
+    if (standby == null || !state.leadsTo(record, standby)) {
       for (PathVersion path : record.paths()) {
         if (!state.leadsTo(record, path)) {
           getContext().missingRuleListener().onRuleMissing(record.slot(), path.revision());

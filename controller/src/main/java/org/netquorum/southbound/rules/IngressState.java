@@ -5,6 +5,8 @@ import static org.netquorum.southbound.rules.MeterTable.ABSENT;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Leg;
+import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -18,7 +20,8 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * are pure functions of it, which keep these invariants:
  *
  * <ul>
- *   <li>A rule starts to forward only to a visible path whose hops are confirmed.
+ *   <li>A rule starts to forward only to a current, visible path whose hops are confirmed. With a
+ *       standby, {@link PathPair} chooses it.
  *   <li>A meter never exceeds the booking of the path that its rule leads to. A move that changes
  *       the rate therefore uses a second meter, so that one flow-mod changes both. Cached flows
  *       count too; see {@link #exceedsEarlierBooking}.
@@ -29,7 +32,8 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * @param convertedRule {@code installedRule} in the form and at the priority of this release
  * @param installedRateKbps that of the installed rule's own meter, or {@code ABSENT}
  * @param spareRateKbps that of {@code spareMeterId}, or {@code ABSENT}
- * @param hops of the current path of the unreleased record
+ * @param hops of the current primary path of the unreleased record
+ * @param standbyHops of its current standby path, or null if it has none
  */
 record IngressState(
     Pipeline pipeline,
@@ -42,6 +46,8 @@ record IngressState(
     int spareMeterId,
     long spareRateKbps,
     HopStatus hops,
+    @Nullable HopStatus standbyHops,
+    LinkStateTable linkStates,
     Overlaps overlaps) {
   private static final long MAX_RATE_KBPS = 0xffffffffL;
 
@@ -74,25 +80,58 @@ record IngressState(
     if (mustStop()) {
       return DesiredState.of(dropRule);
     }
-    PathVersion path = record.getCurrentPath();
-    if (path != null) {
-      return computeActiveState(record, path, dropRule);
+    PathVersion primary = record.getCurrentPath();
+    if (primary != null) {
+      PathVersion installedPath = findInstalledPath(record);
+      PathVersion standby = record.getStandbyPath();
+      boolean isPrimaryReady = isReady(record, record.legs().getFirst(), hops);
+      if (standby != null) {
+        boolean isStandbyReady = isReady(record, record.legs().getLast(), standbyHops);
+        if (new PathPair(primary, isPrimaryReady, standby, isStandbyReady)
+            .selectsStandby(linkStates, installedPath)) {
+          return computeActiveState(record, installedPath, standby, isStandbyReady, dropRule);
+        }
+      }
+      return computeActiveState(record, installedPath, primary, isPrimaryReady, dropRule);
     }
     boolean keepsRule = isForwarding() && !isInstalledRuleObsolete();
     return DesiredState.of(keepsRule ? installedRule : selectWritable(dropRule));
   }
 
+  /**
+   * Returns whether the rule may start to lead to the current path of {@code leg}. A logged
+   * confirmation implies that the path was visible, so a switchover needs no progress of the log.
+   */
+  private boolean isReady(ReservationRecord record, Leg leg, @Nullable HopStatus legHops) {
+    return isVisible(record)
+        ? legHops == HopStatus.CONFIRMED
+        : record.findStandbyLeg() != null && leg.isPathConfirmed();
+  }
+
   private DesiredState computeActiveState(
-      ReservationRecord record, PathVersion path, FlowRule dropRule) {
+      ReservationRecord record,
+      @Nullable PathVersion installedPath,
+      PathVersion path,
+      boolean isReady,
+      FlowRule dropRule) {
     long rateKbps = computeRateKbps(record);
-    PathVersion installedPath = findInstalledPath(record);
-    boolean isOnPath = installedPath != null && installedPath.revision() == path.revision();
+    boolean isOnPath = path.equals(installedPath);
     long bookedKbps = installedPath == null ? Long.MAX_VALUE : installedPath.bookedMbps() * 1000;
-    boolean isReady = hops == HopStatus.CONFIRMED && isVisible(record);
     MeterRate meter;
     FlowRule nextRule = null;
     if (isOnPath && installedRateKbps != ABSENT) {
       meter = isVisible(record) ? new MeterRate(false, rateKbps) : null;
+    } else if (isReady
+        && installedRule != null
+        && record.findStandbyLeg() != null
+        && installedRateKbps != ABSENT
+        && installedRateKbps <= Math.min(bookedKbps, path.bookedMbps() * 1000)
+        && installedPath != null
+        && PathCondition.of(linkStates, installedPath) == PathCondition.DOWN) {
+      // A switchover is one command, also during a resize: it keeps a meter that both paths book.
+      meter = null;
+      nextRule =
+          RuleLayout.getIngressRule(pipeline, inventory, record, path, installedRule.meterId());
     } else if (installedPath != null
         && !isOnPath
         && hops == HopStatus.OVERDUE
@@ -135,7 +174,8 @@ record IngressState(
         && record != null
         && !meter.isSpare()
         && meter.rateKbps() > installedRateKbps
-        && record.paths().stream().anyMatch(path -> path.bookedMbps() * 1000 < meter.rateKbps());
+        && record.listHeldPaths().stream()
+            .anyMatch(path -> path.bookedMbps() * 1000 < meter.rateKbps());
   }
 
   /** Returns the rule for an active record whose next forwarding rule cannot be written. */
@@ -152,7 +192,7 @@ record IngressState(
     return spareRateKbps != ABSENT
         && (overlaps.hasWider()
             || (hops == HopStatus.OVERDUE && !dropRule.match().isMpls())
-            || (hops != HopStatus.CONFIRMED && record.confirmedRevision() != 0));
+            || (hops != HopStatus.CONFIRMED && record.legs().getFirst().confirmedRevision() != 0));
   }
 
   private @Nullable FlowRule selectWritable(FlowRule rule) {
@@ -179,16 +219,21 @@ record IngressState(
         : rule;
   }
 
-  /** Returns whether the switch does with the match's packets what {@code record} states. */
-  boolean isReflected(ReservationRecord record) {
+  /**
+   * Returns whether the switch does with the match's packets what {@code record} states, and the
+   * current path of {@code leg}, if it has one, can take them.
+   */
+  boolean isReflected(ReservationRecord record, Leg leg) {
     if (!isVisible(record)) {
       return false;
     }
     PathVersion path = record.getCurrentPath();
     if (path != null) {
-      return hops == HopStatus.CONFIRMED
+      PathVersion standby = record.getStandbyPath();
+      return (!leg.isActive()
+              || (leg.role().isStandby() ? standbyHops : hops) == HopStatus.CONFIRMED)
           && installedRateKbps == computeRateKbps(record)
-          && leadsTo(record, path)
+          && (leadsTo(record, path) || (standby != null && leadsTo(record, standby)))
           && !mustStop();
     }
     if (!isForwarding()) {
@@ -231,13 +276,20 @@ record IngressState(
   }
 
   /** Paths on the same segments have equal ingress rules, which lead to the newest of them. */
-  private @Nullable PathVersion findInstalledPath(ReservationRecord record) {
-    for (PathVersion path : record.paths().reversed()) {
-      if (leadsTo(record, path)) {
-        return path;
+  @Nullable PathVersion findInstalledPath(ReservationRecord record) {
+    PathVersion newest = null;
+    for (Leg leg : record.legs()) {
+      for (PathVersion path : leg.paths().reversed()) {
+        if (leadsTo(record, path)) {
+          if (path.equals(leg.getCurrentPath())) {
+            return path;
+          }
+          newest = newest == null || path.revision() > newest.revision() ? path : newest;
+          break;
+        }
       }
     }
-    return null;
+    return newest;
   }
 
   boolean leadsTo(ReservationRecord record, PathVersion path) {

@@ -23,7 +23,8 @@ import org.netquorum.southbound.session.Takeover;
  *   <li>An addition to a full table waits for the deletion of unused entries, which then skip their
  *       grace period. Freed entries go to the highest priority.
  *   <li>Otherwise additions precede deletions, and retries take what both leave.
- *   <li>The entries of clients' writes and those of background moves take turns.
+ *   <li>Switchovers go first. The entries of clients' writes and those of background moves take
+ *       turns.
  * </ul>
  */
 public final class Reconciler {
@@ -55,6 +56,9 @@ public final class Reconciler {
 
   /** The queued entries of clients' writes. An entry may be in both queues. */
   private final ArrayDeque<TableEntry> requested = new ArrayDeque<>(0);
+
+  /** See {@link TableEntry#isUrgent}. An entry may be in another queue too. */
+  private final ArrayDeque<TableEntry> urgent = new ArrayDeque<>(0);
 
   private final Runnable flushTask = this::flush;
 
@@ -157,7 +161,11 @@ public final class Reconciler {
   }
 
   private void addToQueue(TableEntry entry) {
-    if (entry.stage != Stage.QUEUED) {
+    if (phase == EntryPriority.NEW && entry.isUrgent()) {
+      entry.stage = Stage.QUEUED;
+      urgent.add(entry);
+      scheduleFlush();
+    } else if (entry.stage != Stage.QUEUED) {
       entry.stage = Stage.QUEUED;
       if (entry.isRequested && phase == EntryPriority.NEW) {
         requested.add(entry);
@@ -176,10 +184,17 @@ public final class Reconciler {
   }
 
   private @Nullable TableEntry pollQueued() {
+    if (!urgent.isEmpty()) {
+      return urgent.remove();
+    }
     isTurnOfRequests = !isTurnOfRequests;
     return !requested.isEmpty() && (isTurnOfRequests || queued.isEmpty())
         ? requested.remove()
         : queued.poll(phase);
+  }
+
+  private int getQueuedCount() {
+    return urgent.size() + requested.size() + queued.getSize();
   }
 
   private boolean tryDefer(TableEntry entry) {
@@ -209,7 +224,7 @@ public final class Reconciler {
 
   public void tick(long nowNanos, int elapsedTicks) {
     writer.tick(elapsedTicks);
-    backlogDetector.tick(elapsedTicks, queued.getSize() + requested.size());
+    backlogDetector.tick(elapsedTicks, getQueuedCount());
     refusals.tick(nowNanos);
     rules.getLimit().tick(nowNanos);
     meters.getLimit().tick(nowNanos);
@@ -243,13 +258,13 @@ public final class Reconciler {
   private void sendBatch() {
     int freeCount = writer.getFreeCount();
     sendWaiting();
-    sendQueued(allocateDeletionShare(freeCount));
+    sendQueued(urgent.isEmpty() ? allocateDeletionShare(freeCount) : 0);
     if (startsBatchForDeletions || writer.hasOpenBatch()) {
       sendDueDeletions();
     }
     sendQueued(0);
     sendWaiting();
-    boolean hasBacklog = writer.getFreeCount() <= 0 || !queued.isEmpty() || !requested.isEmpty();
+    boolean hasBacklog = writer.getFreeCount() <= 0 || getQueuedCount() > 0;
     if (phase == EntryPriority.NEW && (writer.hasOpenBatch() || writer.getInFlightCount() == 0)) {
       sendRetries(Math.max(0, writer.getFreeCount() - Math.ceilDiv(freeCount, BACKGROUND_DIVISOR)));
       sendWaiting();

@@ -16,6 +16,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -29,6 +30,7 @@ import org.netquorum.model.StateClass;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.DecisionPosition;
+import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.RuleId;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
@@ -198,6 +200,7 @@ public final class RuleFeed implements ReservationTable.Listener {
         .filter(owned.switches::get)
         .distinct()
         .forEach(this::sendGates);
+    toSwitchThread.execute(() -> gates.forEach(gate -> switches.onLinkGated(gate.link())));
   }
 
   private void sendGates(int switchIndex) {
@@ -311,11 +314,14 @@ public final class RuleFeed implements ReservationTable.Listener {
       PathStage.APPLIED.log(record.slot());
     }
     awaitVisibility(record.modifiedIndex());
-    PathVersion path = record.getCurrentPath();
-    if (path != null && path.revision() > record.confirmedRevision()) {
-      DecisionPosition decision = new DecisionPosition(log.getAppliedTerm(), path.revision());
-      List<LabelRule> rules = reservations.listRules(record, LegRole.FORWARD_PRIMARY, path);
-      toSwitchThread.execute(() -> switches.putUnconfirmedPath(record, decision, rules));
+    for (Leg leg : record.legs()) {
+      if (HopConfirmationTracker.awaitsConfirmation(leg)) {
+        PathVersion path = leg.paths().getLast();
+        DecisionPosition decision = new DecisionPosition(log.getAppliedTerm(), path.revision());
+        List<LabelRule> rules = reservations.listRules(record, LegRole.FORWARD_PRIMARY, path);
+        toSwitchThread.execute(
+            () -> switches.putUnconfirmedPath(record, leg.role(), decision, rules));
+      }
     }
     toSwitchThread.execute(() -> switches.getRules(record.demand().source()).putIngress(record));
   }

@@ -167,7 +167,7 @@ public final class RuleTable {
     checkGraphRevision();
     IngressEntry entry = getIngressEntry(RuleLayout.getIngressMatch(record));
     entry.putRecord(record);
-    if (record.awaitedRevision() != 0 || record.confirmedRevision() == 0) {
+    if (record.awaitedRevision() != 0 || record.legs().getFirst().confirmedRevision() == 0) {
       markRequested(entry);
     } else {
       entry.isRequested = false;

@@ -71,6 +71,11 @@ abstract class TableEntry {
     return false;
   }
 
+  /** Returns whether the entry precedes all others, since its next command may be a switchover. */
+  boolean isUrgent() {
+    return false;
+  }
+
   Deletion getDeletion() {
     return Deletion.NONE;
   }

@@ -13,6 +13,7 @@ import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
@@ -45,6 +46,7 @@ public final class OwnedSwitches {
 
   public void start() {
     context.hopConfirmations().start();
+    context.observer().setLinkFailureListener(context.switchovers()::onLinkFailed);
     context
         .hopExchange()
         .start(this::answerQuery, context.hopConfirmations(), context.duplicates()::onMessage);
@@ -153,8 +155,13 @@ public final class OwnedSwitches {
 
   /** See {@link HopConfirmationTracker#putPath}. */
   public void putUnconfirmedPath(
-      ReservationRecord record, DecisionPosition decision, List<LabelRule> rules) {
-    context.hopConfirmations().putPath(record, decision, rules);
+      ReservationRecord record, LegRole role, DecisionPosition decision, List<LabelRule> rules) {
+    context.hopConfirmations().putPath(record, role, decision, rules);
+  }
+
+  /** The gate of the link has changed; the link may have any owners. */
+  public void onLinkGated(int directedLink) {
+    context.switchovers().onLinkFailed(directedLink);
   }
 
   public void onRecordsLoaded(int switchIndex) {

@@ -130,6 +130,11 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
+  public void setLinkFailureListener(IntConsumer listener) {
+    table.setLinkFailureListener(listener);
+  }
+
+  @Override
   public void onProbeResultChanged(int switchIndex) {
     reprobedSwitches.add(switchIndex);
     changeListener.run();

@@ -121,6 +121,7 @@ public final class TopologyTable implements LinkStateTable {
   private volatile long oldestVerifiedNanos;
   private long portEventCount;
   private IntConsumer probeFailureListener = _ -> {};
+  private IntConsumer linkFailureListener = _ -> {};
 
   public TopologyTable(ViewClock clock) {
     this.clock = clock;
@@ -131,6 +132,11 @@ public final class TopologyTable implements LinkStateTable {
   /** {@code listener} gets each directed link whose source reports lost or misdirected probes. */
   public void setProbeFailureListener(IntConsumer listener) {
     probeFailureListener = listener;
+  }
+
+  /** {@code listener} gets each directed link that {@link #getFailureCount} counts. */
+  public void setLinkFailureListener(IntConsumer listener) {
+    linkFailureListener = listener;
   }
 
   /**
@@ -532,6 +538,7 @@ public final class TopologyTable implements LinkStateTable {
       if ((end & ~previous & FAILURE_FLAGS) != 0) {
         recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
         failureCount.incrementAndGet();
+        linkFailureListener.accept(link);
       }
       if ((end & ~previous & (PortFlags.SUSPECT | PortFlags.MISCABLED)) != 0) {
         probeFailureListener.accept(link);

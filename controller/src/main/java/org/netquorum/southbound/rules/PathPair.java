@@ -1,0 +1,34 @@
+package org.netquorum.southbound.rules;
+
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathVersion;
+
+/**
+ * The current paths of one protected direction. Both are booked until the ingress confirms that
+ * they are not current, so the choice between them is local and needs no log entry.
+ *
+ * @param isPrimaryReady whether the ingress rule may start to lead to {@code primary}
+ */
+record PathPair(
+    PathVersion primary, boolean isPrimaryReady, PathVersion standby, boolean isStandbyReady) {
+
+  /** {@code installedPath} is the path to which the ingress rule leads, possibly a retiring one. */
+  boolean selectsStandby(LinkStateTable linkStates, @Nullable PathVersion installedPath) {
+    PathCondition primaryCondition = PathCondition.of(linkStates, primary);
+    boolean isStandbyDown = PathCondition.of(linkStates, standby) == PathCondition.DOWN;
+    if (standby.equals(installedPath)) {
+      boolean isPrimaryBetter =
+          primaryCondition == PathCondition.UP
+              || (primaryCondition == PathCondition.DEGRADED && isStandbyDown);
+      return !(isPrimaryReady && isPrimaryBetter);
+    }
+    if (!isStandbyReady || isStandbyDown) {
+      return false;
+    }
+    return primaryCondition == PathCondition.DOWN
+        || (!isPrimaryReady
+            && installedPath != null
+            && PathCondition.of(linkStates, installedPath) == PathCondition.DOWN);
+  }
+}
