@@ -10,7 +10,8 @@ import subprocess
 from .plan import LAUNCHER, Phase, Plan, read_json, read_plan, write_json
 from .sampling import parse_gc_pauses
 
-LATENCY_KEYS = ("commit_ms", "install_ms", "write_ms", "read_ms", "restore_ms", "view_age_ms", "schedule_lag_ms")
+LATENCY_KEYS = ("commit_ms", "install_ms", "write_ms", "read_ms", "restore_ms", "switchover_ms", "regional_switchover_ms",
+                "view_age_ms", "schedule_lag_ms")
 # Every other outcome is a failure: the cluster did not decide the request.
 ANSWERS = ("OK", "NOT_FOUND", "ALREADY_EXISTS", "NO_PATH", "NO_CAPACITY")
 # Covers asymmetric delays, which a measurement of a clock offset cannot detect.
@@ -140,9 +141,10 @@ class Results:
         offsets_millis = [abs(offset) for record in self.records.values() for offset in record["clock_offsets_ms"]]
         restoration = sum_counts([report["restoration"] for report in self.reports.values() if "restoration" in report])
         restoration.pop("max_ingress_write_count", None)
+        switchover = sum_counts([report.get("switchover", {}) for report in self.reports.values()])
         return {"controller_count": len(self.plan.controllers), "switch_count": self.plan.switch_count,
                 "origin_epoch_ms": self.origin_millis, "clock_error_ms": math.ceil(max(offsets_millis)) + CLOCK_MARGIN_MILLIS,
-                "restoration": restoration, "errors": self.find_errors(phases), "phases": phases}
+                "restoration": restoration, "switchover": switchover, "errors": self.find_errors(phases), "phases": phases}
 
     def check_history(self, report: dict) -> dict:
         files = [self.directory / host.address / f"{generator_id}.history" for generator_id, host in self.plan.load_generators.items()]
@@ -165,14 +167,14 @@ def format_latency(phase: dict, key: str) -> str:
 
 
 def format_report(report: dict) -> str:
-    phase_rows = [["phase", "offered/s", "goodput/s", "commit", "installed", "restored", "lag", "gap", "refused", "failed",
+    phase_rows = [["phase", "offered/s", "goodput/s", "commit", "installed", "restored", "switched", "lag", "gap", "refused", "failed",
                    "not installed", "MiB median/max", "stolen cores"]]
     process_rows = [["phase", "process", "id", "host cores", "cores", "MiB", "GC ms total/max", "busiest threads"]]
     event_lines = []
     for phase in report["phases"]:
         phase_rows.append([
             phase["name"], phase["offered_writes_per_second"], phase["goodput_per_second"],
-            *(format_latency(phase, key) for key in ("commit_ms", "install_ms", "restore_ms", "schedule_lag_ms")),
+            *(format_latency(phase, key) for key in ("commit_ms", "install_ms", "restore_ms", "switchover_ms", "schedule_lag_ms")),
             round(phase["longest_write_gap_ms"]), sum(phase["outcome_counts"].get(outcome, 0) for outcome in ANSWERS[1:]),
             phase["failure_count"], phase["not_installed_count"], "{median}/{max}".format(**phase["peak_resident_mib"]),
             phase["max_stolen_cores"]])
@@ -186,7 +188,8 @@ def format_report(report: dict) -> str:
                         for event in events]
     return "\n".join([format_table(process_rows), "".join(event_lines),
                       "Latencies are the p50/p99 of the worst region, in ms.\n" + format_table(phase_rows),
-                      f"Restoration: {report['restoration']}", *(f"ERROR {error}" for error in report["errors"])])
+                      f"Restoration: {report['restoration']}", f"Switchover: {report['switchover']}",
+                      *(f"ERROR {error}" for error in report["errors"])])
 
 
 def merge_results(directory: pathlib.Path, report_file: pathlib.Path) -> bool:

@@ -35,6 +35,12 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
     long writeCount = 0;
     for (Entry entry : history.getEntries(Entry.EventCase.CALL)) {
       Call call = entry.getCall();
+      if (call.getProtected() || call.getReply().getProtected()) {
+        throw new IllegalArgumentException(
+            "reservation "
+                + call.getId()
+                + " is protected, and the reference books no standby paths");
+      }
       if (call.getKind() == Call.Kind.INITIAL) {
         ReservationValue value = call.getReply();
         reference.addBooking(
@@ -72,6 +78,6 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
         network.getSwitchId(call.getDestination()),
         call.getBandwidthMbps(),
         call.getMaxDelayUs(),
-        call.getBidirectional());
+        new Operation.Options(call.getBidirectional(), call.getProtected(), call.getPriority()));
   }
 }

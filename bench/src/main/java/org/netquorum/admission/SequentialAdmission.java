@@ -86,7 +86,8 @@ public final class SequentialAdmission {
       return valid
           ? bookPath(
               write,
-              new Demand(source, destination, write.maxDelayMicros(), write.isBidirectional()))
+              new Demand(
+                  source, destination, write.maxDelayMicros(), write.options().isBidirectional()))
           : null;
     }
     if (old == null) {

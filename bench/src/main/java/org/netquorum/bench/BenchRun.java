@@ -265,7 +265,7 @@ public final class BenchRun {
           audit.waitUntilIdle();
         }
         monitor.finish();
-        extras.put("restoration", restorations.finish(options.ruleChangesPerSecond));
+        extras.putAll(restorations.finish(options.ruleChangesPerSecond));
         EmulatorStatus switches = emulators.getStatus();
         extras.put("rule_count", switches.getRuleCount());
         extras.put("static_rule_count", switches.getStaticRuleCount());

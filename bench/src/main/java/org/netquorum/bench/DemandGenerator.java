@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jgrapht.Graph;
@@ -29,6 +31,12 @@ final class DemandGenerator {
   private final double[] cumulativeWeights;
   private final List<double[]> landmarkDelaysMicros = new ArrayList<>();
   private final double bidirectionalShare;
+  private final double protectedShare;
+
+  /** Each priority, by the sum of the weights of the higher ones. */
+  private final TreeMap<Double, Integer> prioritiesByOffset = new TreeMap<>();
+
+  private double totalPriorityWeight;
   private final double meanBandwidthMbps;
 
   DemandGenerator(
@@ -39,6 +47,11 @@ final class DemandGenerator {
     this.network = network;
     this.random = random;
     bidirectionalShare = options.bidirectionalShare;
+    protectedShare = options.protectedShare;
+    for (Map.Entry<Integer, Double> entry : new TreeMap<>(options.weightsByPriority).entrySet()) {
+      prioritiesByOffset.put(totalPriorityWeight, entry.getKey());
+      totalPriorityWeight += entry.getValue();
+    }
     Graph<Integer, DefaultWeightedEdge> graph = network.createDelayGraph(_ -> true);
     Set<Integer> component =
         Collections.max(
@@ -101,7 +114,17 @@ final class DemandGenerator {
         network.getSwitchId(destination),
         drawBandwidthMbps(),
         1 + (long) (detourMicros * random.nextDouble(1.2, 2)),
-        bidirectionalShare > 0 && random.nextDouble() < bidirectionalShare);
+        drawOptions());
+  }
+
+  /** An option that is not in use draws no number, so it leaves a seed's workload as it is. */
+  private Operation.Options drawOptions() {
+    return new Operation.Options(
+        bidirectionalShare > 0 && random.nextDouble() < bidirectionalShare,
+        protectedShare > 0 && random.nextDouble() < protectedShare,
+        prioritiesByOffset
+            .floorEntry(prioritiesByOffset.size() == 1 ? 0 : random.nextDouble(totalPriorityWeight))
+            .getValue());
   }
 
   int drawSwitch() {

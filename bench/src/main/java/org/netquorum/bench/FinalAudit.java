@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.Hop;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Reservation;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.PathTracer;
 import org.netquorum.emulator.wire.EmulatorStatus;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
@@ -45,7 +48,9 @@ final class FinalAudit {
 
   private static final int TRACE_BATCH_SIZE = 10_000;
 
-  private record Row(ReservationValue value, List<Packet> packets) {}
+  /** {@code pathPair} has the primary and the standby path, and is empty without a standby. */
+  private record Row(
+      ReservationValue value, List<Packet> packets, List<List<Hop>> pathPair, boolean isEthernet) {}
 
   private record Listing(long startMicros, long endMicros, Map<String, Row> rows) {}
 
@@ -143,7 +148,13 @@ final class FinalAudit {
   }
 
   private Row toRow(Reservation reservation) {
-    return new Row(network.toValue(reservation), EmulatorClient.createPackets(reservation));
+    return new Row(
+        network.toValue(reservation),
+        EmulatorClient.createPackets(reservation),
+        reservation.getStandbyPathCount() == 0
+            ? List.of()
+            : List.of(reservation.getPathList(), reservation.getStandbyPathList()),
+        reservation.getPayload() == Payload.ETHERNET);
   }
 
   private void readBookingsAndSwitches(Listing reservations) {
@@ -152,7 +163,15 @@ final class FinalAudit {
     client.forEachLink(ListLinksRequest.getDefaultInstance(), links::add);
     auditEntries.add(
         Entry.newBuilder().setLinkRead(RequestSender.toLinkRead(network, links).setFinal(true)));
-    emulators.dumpTables(this::recordTables);
+    PathTracer tracer = new PathTracer();
+    boolean hasStandbys =
+        reservations.rows().values().stream().anyMatch(row -> !row.pathPair().isEmpty());
+    emulators.dumpTables(tables -> {
+      recordTables(tables);
+      if (hasStandbys) {
+        tracer.addTables(tables);
+      }
+    });
     List<Map.Entry<String, Row>> rows = List.copyOf(reservations.rows().entrySet());
     for (int offset = 0; offset < rows.size(); offset += TRACE_BATCH_SIZE) {
       List<Map.Entry<String, Row>> batch =
@@ -164,6 +183,43 @@ final class FinalAudit {
             SwitchRecorder.toPacketTraces(network, batch.get(index).getKey(), traces.get(index))) {
           auditEntries.add(Entry.newBuilder().setPacketTrace(trace.toBuilder().setFinal(true)));
         }
+      }
+      recordPathPairs(tracer, batch, traces);
+    }
+  }
+
+  /** The ingress uses one path of a pair, so both are also traced from their second switch. */
+  private void recordPathPairs(
+      PathTracer tracer, List<Map.Entry<String, Row>> rows, List<List<Trace>> ingressTraces) {
+    List<PathTracer.Path> paths = new ArrayList<>();
+    List<PacketTrace> subjects = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index).getValue();
+      for (int member = 0; member < row.pathPair().size(); member++) {
+        for (int direction = 0; direction < row.packets().size(); direction++) {
+          long cookie = ingressTraces.get(index).get(direction).getHops(0).getCookie();
+          PathTracer.Path path =
+              new PathTracer.Path(row.pathPair().get(member), cookie, row.isEthernet());
+          paths.add(direction == 0 ? path : path.reverse());
+          subjects.add(
+              PacketTrace.newBuilder()
+                  .setId(rows.get(index).getKey())
+                  .setFinal(true)
+                  .setReverse(direction == 1)
+                  .setOrigin(member == 0 ? PacketTrace.Origin.PRIMARY : PacketTrace.Origin.STANDBY)
+                  .build());
+        }
+      }
+    }
+    List<List<Trace>> traces = tracer.tracePaths(emulators, paths);
+    for (int index = 0; index < paths.size(); index++) {
+      PacketTrace subject = subjects.get(index);
+      for (Trace trace : traces.get(index)) {
+        auditEntries.add(
+            Entry.newBuilder()
+                .setPacketTrace(
+                    SwitchRecorder.toPacketTrace(network, subject.getId(), trace)
+                        .mergeFrom(subject)));
       }
     }
   }

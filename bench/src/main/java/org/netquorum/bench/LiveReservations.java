@@ -1,5 +1,6 @@
 package org.netquorum.bench;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,17 +22,25 @@ import org.netquorum.history.wire.ReservationValue;
 /** The last known path of each reservation. Thread-safe. */
 final class LiveReservations {
   /**
-   * A reservation and the link directions that it books.
+   * A reservation and the link directions of its path.
    *
    * @param packets one that its ingress rule matches, and one for the reverse direction, if any
+   * @param standbyDirections empty if it has no standby path, and null if it is protected and its
+   *     standby path is unknown
    */
-  record Route(String id, List<Packet> packets, int[] directions) {
+  record Route(
+      String id,
+      List<Packet> packets,
+      int[] directions,
+      boolean isProtected,
+      int @Nullable [] standbyDirections) {
     int getLinkCount() {
       return directions.length / packets.size();
     }
 
     Route withDirections(int[] newDirections) {
-      return new Route(id, packets, newDirections);
+      return new Route(
+          id, packets, newDirections, isProtected, isProtected ? null : standbyDirections);
     }
   }
 
@@ -49,7 +58,15 @@ final class LiveReservations {
   void putReservation(Reservation reservation, ReservationValue value) {
     List<Packet> packets = EmulatorClient.createPackets(reservation);
     routes.put(
-        reservation.getId(), new Route(reservation.getId(), packets, network.getDirections(value)));
+        reservation.getId(),
+        new Route(
+            reservation.getId(),
+            packets,
+            network.getDirections(value),
+            value.getProtected(),
+            value.getProtected()
+                ? network.getDirections(NetworkIndex.selectStandby(value))
+                : IntArrays.EMPTY_ARRAY));
     recentIds.lazySet(ThreadLocalRandom.current().nextInt(RECENT_COUNT), reservation.getId());
   }
 
@@ -61,10 +78,14 @@ final class LiveReservations {
     routes.remove(id);
   }
 
-  /** Returns the directions of the last known path of {@code id}; empty if there is none. */
-  int[] getDirections(String id) {
+  /** Returns the directions of the paths of {@code id}; empty if one of them is unknown. */
+  int[] getBookedDirections(String id) {
     Route route = routes.get(id);
-    return route == null ? IntArrays.EMPTY_ARRAY : route.directions();
+    int[] standby = route == null ? null : route.standbyDirections();
+    if (route == null || standby == null) {
+      return IntArrays.EMPTY_ARRAY;
+    }
+    return standby.length == 0 ? route.directions() : Ints.concat(route.directions(), standby);
   }
 
   boolean containsId(String id) {

@@ -2,6 +2,7 @@ package org.netquorum.bench;
 
 import java.util.Arrays;
 import java.util.Locale;
+import org.netquorum.model.DemandOptions;
 
 /**
  * One line of a trace, or one generated request. Fields that its kind does not use are empty or 0.
@@ -19,7 +20,12 @@ public record Operation(
     String destination,
     long bandwidthMbps,
     long maxDelayMicros,
-    boolean isBidirectional) {
+    Options options) {
+  /** The optional fields of a reserve. */
+  public record Options(boolean isBidirectional, boolean isProtected, int priority) {
+    public static final Options DEFAULT = new Options(false, false, DemandOptions.DEFAULT_PRIORITY);
+  }
+
   /** The lower-case names are the values of {@code op} in a trace. */
   public enum Kind {
     RESERVE,
@@ -69,11 +75,11 @@ public record Operation(
 
   static Operation createForId(
       long atMicros, Kind kind, String region, String id, long bandwidthMbps) {
-    return new Operation(atMicros, kind, region, id, "", 0, "", bandwidthMbps, 0, false);
+    return new Operation(atMicros, kind, region, id, "", 0, "", bandwidthMbps, 0, Options.DEFAULT);
   }
 
   static Operation createForSwitch(
       long atMicros, Kind kind, String region, String switchId, int port) {
-    return new Operation(atMicros, kind, region, "", switchId, port, "", 0, 0, false);
+    return new Operation(atMicros, kind, region, "", switchId, port, "", 0, 0, Options.DEFAULT);
   }
 }

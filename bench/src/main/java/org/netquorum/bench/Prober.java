@@ -129,7 +129,7 @@ final class Prober {
         network.getSwitchId(network.getTarget(direction)),
         bandwidthMbps,
         Math.max(1, network.getLink(direction).getDelayUs() + delayMarginMicros),
-        /* isBidirectional= */ false);
+        Operation.Options.DEFAULT);
   }
 
   private void sendStrongProbe(Operation operation, List<String> candidates) {

@@ -15,6 +15,8 @@ public final class ReportSummary {
           "refusal_ms",
           "failure_ms",
           "restore_ms",
+          "switchover_ms",
+          "regional_switchover_ms",
           "view_age_ms",
           "event_visible_ms",
           "schedule_lag_ms");
@@ -45,6 +47,9 @@ public final class ReportSummary {
     if (report.path("restoration").has("affected_count")) {
       text.append("  restoration %s%n".formatted(report.path("restoration")));
     }
+    if (report.path("switchover").has("affected_count")) {
+      text.append("  switchover %s%n".formatted(report.path("switchover")));
+    }
     return text.toString();
   }
 
@@ -61,7 +66,7 @@ public final class ReportSummary {
       JsonNode summary = section.path(metric);
       if (summary.path("count").asLong() > 0) {
         text.append(
-            "  %-18s p50 %9.1f  p99 %9.1f  max %9.1f  (%,d samples)%n"
+            "  %-22s p50 %9.1f  p99 %9.1f  max %9.1f  (%,d samples)%n"
                 .formatted(
                     metric,
                     summary.path("p50").asDouble(),

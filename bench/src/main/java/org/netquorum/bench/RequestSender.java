@@ -20,6 +20,7 @@ import org.netquorum.api.LinkStatus;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.OwnershipServiceGrpc;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
@@ -113,15 +114,7 @@ final class RequestSender {
           exchange.sendCall(
               Call.Kind.RESERVE,
               ReservationServiceGrpc.getReserveMethod(),
-              ReserveRequest.newBuilder()
-                  .setId(id)
-                  .setSource(operation.switchId())
-                  .setDestination(operation.destination())
-                  .setBandwidthMbps(operation.bandwidthMbps())
-                  .setMaxDelayUs(operation.maxDelayMicros())
-                  .setBidirectional(operation.isBidirectional())
-                  .setWaitFor(waitFor)
-                  .build());
+              createReserveRequest(operation).setWaitFor(waitFor).build());
       case RESIZE ->
           exchange.sendCall(
               Call.Kind.RESIZE,
@@ -166,6 +159,26 @@ final class RequestSender {
                       .setInventoryAgeMs(view.getInventoryAgeMs()));
       default -> throw new IllegalArgumentException(operation.kind() + " is not a request");
     };
+  }
+
+  private static ReserveRequest.Builder createReserveRequest(Operation operation) {
+    Operation.Options options = operation.options();
+    ReserveRequest.Builder request =
+        ReserveRequest.newBuilder()
+            .setId(operation.id())
+            .setSource(operation.switchId())
+            .setDestination(operation.destination())
+            .setBandwidthMbps(operation.bandwidthMbps())
+            .setMaxDelayUs(operation.maxDelayMicros())
+            .setBidirectional(options.isBidirectional());
+    // Earlier releases, which bench also measures, know neither field.
+    if (options.isProtected()) {
+      request.setProtection(Protection.STANDBY);
+    }
+    if (options.priority() != Operation.Options.DEFAULT.priority()) {
+      request.setPriority(options.priority());
+    }
+    return request;
   }
 
   private Entry.Builder toOwnerEntry(SwitchOwner owner) {
@@ -254,9 +267,11 @@ final class RequestSender {
         call.setSource(network.findSwitch(operation.switchId()))
             .setDestination(network.findSwitch(operation.destination()))
             .setMaxDelayUs(operation.maxDelayMicros())
-            .setBidirectional(operation.isBidirectional());
+            .setBidirectional(operation.options().isBidirectional())
+            .setProtected(operation.options().isProtected())
+            .setPriority(operation.options().priority());
       }
-      int[] pathBefore = reservations.getDirections(operation.id());
+      int[] pathBefore = reservations.getBookedDirections(operation.id());
       if (reply != null && reply.value() instanceof Reservation reservation) {
         call.setReply(network.toValue(reservation));
         if (kind != Call.Kind.GET) {
@@ -275,7 +290,7 @@ final class RequestSender {
     }
 
     private int[] collectDirections(int[] pathBefore) {
-      int[] pathAfter = reservations.getDirections(operation.id());
+      int[] pathAfter = reservations.getBookedDirections(operation.id());
       return switch (operation.kind()) {
         case RESERVE -> pathAfter;
         case RELEASE -> pathBefore;

@@ -2,9 +2,12 @@ package org.netquorum.bench;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +15,10 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.bench.LiveReservations.Route;
+import org.netquorum.bench.Statistics.Metric;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
@@ -25,6 +31,7 @@ import org.netquorum.history.NetworkIndex;
  * Measures the time from a failure until the flow caches forward an affected reservation on a
  * working path, in each of its directions. Both times are the emulators': the second is read from
  * the rules of a trace, so it depends neither on which rule changed nor on when the trace is made.
+ * For a protected reservation this is a switchover, unless it is known to have no working standby.
  *
  * <p>The {@code on} methods are thread-safe; the others run on one thread at a time.
  */
@@ -35,11 +42,13 @@ final class RestorationTracker {
   private static final class Outage {
     private final Route route;
     private final Change failure;
+    private final boolean isSwitchover;
 
     /** The time of the newest ingress rule that a trace has seen. */
     private long tracedMicros;
 
-    Outage(Route route, Change failure) {
+    Outage(Route route, Change failure, boolean isSwitchover) {
+      this.isSwitchover = isSwitchover;
       this.route = route;
       this.failure = failure;
       tracedMicros = failure.timeMicros();
@@ -63,10 +72,13 @@ final class RestorationTracker {
   private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
   private final SequencedMap<String, Outage> outages = new LinkedHashMap<>();
   private final RestorationFloor floor = new RestorationFloor();
+  private final RestorationFloor switchoverFloor = new RestorationFloor();
+  private final IntSet failedElements = new IntOpenHashSet();
   private final Int2LongOpenHashMap repairMicros = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap ingressWriteMicros = new Long2LongOpenHashMap();
   private final Long2IntOpenHashMap ingressWriteCounts = new Long2IntOpenHashMap();
   private final Map<String, Long> counts = new TreeMap<>();
+  private final Map<String, Long> switchoverCounts = new TreeMap<>();
 
   RestorationTracker(
       NetworkIndex network,
@@ -116,7 +128,9 @@ final class RestorationTracker {
     for (Change change; (change = changes.poll()) != null; ) {
       if (change.up()) {
         repairMicros.put(change.element(), change.timeMicros());
+        failedElements.remove(change.element());
       } else {
+        failedElements.add(change.element());
         failures.putIfAbsent(change.element(), change);
       }
     }
@@ -124,9 +138,16 @@ final class RestorationTracker {
       reservations.getRoutes().forEach(route -> findOutage(route, failures));
     }
     ingressEvents.readEvents(this::recordIngressEvent);
-    int outageCount = outages.size();
-    outages.keySet().removeIf(id -> !reservations.containsId(id));
-    counts.merge("released_count", (long) outageCount - outages.size(), Long::sum);
+    counts.putIfAbsent("released_count", 0L);
+    outages
+        .values()
+        .removeIf(outage -> {
+          boolean isReleased = !reservations.containsId(outage.route.id());
+          if (isReleased) {
+            countOutcome(outage, "released_count");
+          }
+          return isReleased;
+        });
     List<Outage> candidates = new ArrayList<>();
     int unchangedCount = 0;
     for (Outage outage : outages.values()) {
@@ -159,13 +180,47 @@ final class RestorationTracker {
       failure = failure == null ? failures.get(direction / 2) : failure;
       failure = failure == null ? failures.get(~network.getTarget(direction)) : failure;
       if (failure != null && !outages.containsKey(route.id())) {
-        outages.put(route.id(), new Outage(route, failure));
-        incrementCount("affected_count");
-        if (isEndpoint(route, ~failure.element())) {
-          incrementCount("endpoint_failed_count");
+        boolean hasFailedEndpoint = isEndpoint(route, ~failure.element());
+        incrementCount(counts, "affected_count");
+        if (hasFailedEndpoint) {
+          incrementCount(counts, "endpoint_failed_count");
         }
+        String obstacle = hasFailedEndpoint ? "endpoint_failed_count" : findStandbyDefect(route);
+        if (route.isProtected()) {
+          incrementCount(switchoverCounts, "affected_count");
+          if (obstacle != null) {
+            incrementCount(switchoverCounts, obstacle);
+          }
+        }
+        outages.put(route.id(), new Outage(route, failure, obstacle == null));
       }
     }
+  }
+
+  /** Returns the name of the count that says why the standby cannot take the traffic, or null. */
+  private @Nullable String findStandbyDefect(Route route) {
+    int[] standby = route.standbyDirections();
+    if (standby == null) {
+      return null;
+    }
+    if (standby.length == 0) {
+      return "no_standby_count";
+    }
+    return Arrays.stream(standby)
+            .anyMatch(direction ->
+                failedElements.contains(direction / 2)
+                    || failedElements.contains(~network.getTarget(direction)))
+        ? "standby_failed_count"
+        : null;
+  }
+
+  private boolean isRegional(Route route) {
+    return Arrays.stream(route.directions())
+            .flatMap(hop -> IntStream.of(network.getSource(hop), network.getTarget(hop)))
+            .mapToObj(switchIndex -> network.getTopology().getNodes(switchIndex).getRegion())
+            .distinct()
+            .count()
+        == 1;
   }
 
   private boolean isEndpoint(Route route, int switchIndex) {
@@ -227,12 +282,20 @@ final class RestorationTracker {
     long failureMicros = outage.failure.timeMicros();
     long repair = repairMicros.get(outage.failure.element());
     if (restoredMicros <= failureMicros || (repair > failureMicros && repair < restoredMicros)) {
-      incrementCount("repaired_first_count");
-    } else {
-      incrementCount("restored_count");
-      floor.addRestoration(failureMicros, traces);
-      measurements.recordSample(
-          Statistics.Metric.RESTORE, failureMicros, restoredMicros, restoredMicros - failureMicros);
+      countOutcome(outage, "repaired_first_count");
+      return;
+    }
+    countOutcome(outage, "restored_count");
+    floor.addRestoration(failureMicros, traces);
+    long durationMicros = restoredMicros - failureMicros;
+    Metric metric = outage.isSwitchover ? Metric.SWITCHOVER : Metric.RESTORE;
+    measurements.recordSample(metric, failureMicros, restoredMicros, durationMicros);
+    if (outage.isSwitchover) {
+      switchoverFloor.addRestoration(failureMicros, traces);
+      if (isRegional(outage.route)) {
+        measurements.recordSample(
+            Metric.REGIONAL_SWITCHOVER, failureMicros, restoredMicros, durationMicros);
+      }
     }
   }
 
@@ -253,18 +316,28 @@ final class RestorationTracker {
     return arrivalMicros;
   }
 
-  private void incrementCount(String name) {
-    counts.merge(name, 1L, Long::sum);
+  private static void incrementCount(Map<String, Long> section, String name) {
+    section.merge(name, 1L, Long::sum);
   }
 
-  /** Classifies the remaining outages, and returns the counts for the report. */
-  Map<String, Long> finish(int ruleChangesPerSecond) {
+  private void countOutcome(Outage outage, String name) {
+    incrementCount(counts, name);
+    if (outage.isSwitchover) {
+      incrementCount(switchoverCounts, name);
+    }
+  }
+
+  /** Classifies the remaining outages, and returns the sections of the report with the counts. */
+  Map<String, Map<String, Long>> finish(int ruleChangesPerSecond) {
     poll();
     traceOutages(List.copyOf(outages.values()));
-    counts.put("unrestored_count", (long) outages.size());
+    counts.put("unrestored_count", 0L);
+    switchoverCounts.put("unrestored_count", 0L);
+    outages.values().forEach(outage -> countOutcome(outage, "unrestored_count"));
     counts.put(
         "max_ingress_write_count", (long) ingressWriteCounts.values().intStream().max().orElse(0));
     floor.addToReport(ruleChangesPerSecond, counts);
-    return counts;
+    switchoverFloor.addToReport(ruleChangesPerSecond, switchoverCounts);
+    return new TreeMap<>(Map.of("restoration", counts, "switchover", switchoverCounts));
   }
 }

@@ -19,6 +19,10 @@ final class Statistics {
     HEALTHY_INSTALL,
     READ,
     RESTORE,
+    /** Replaces {@link #RESTORE} for a reservation whose standby path has survived the failure. */
+    SWITCHOVER,
+    /** The subset of {@link #SWITCHOVER} whose failed path lay within one region. */
+    REGIONAL_SWITCHOVER,
     VIEW_AGE,
     VIEW_READ,
     /** From a link change until every controller has shown it. */

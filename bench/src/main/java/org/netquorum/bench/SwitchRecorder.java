@@ -190,7 +190,7 @@ final class SwitchRecorder {
         .toList();
   }
 
-  private static PacketTrace.Builder toPacketTrace(NetworkIndex network, String id, Trace trace) {
+  static PacketTrace.Builder toPacketTrace(NetworkIndex network, String id, Trace trace) {
     PacketTrace.Builder result =
         PacketTrace.newBuilder()
             .setId(id)

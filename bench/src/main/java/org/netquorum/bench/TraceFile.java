@@ -17,8 +17,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.Protection;
 import org.netquorum.bench.Operation.Kind;
 import org.netquorum.history.NetworkIndex;
+import org.netquorum.model.DemandOptions;
 
 /** Streams the operations of a trace in JSON Lines. */
 final class TraceFile implements Workload, Closeable {
@@ -64,9 +66,13 @@ final class TraceFile implements Workload, Closeable {
     line.put("destination", operation.destination());
     line.put("bandwidth_mbps", operation.bandwidthMbps());
     line.put("max_delay_us", operation.maxDelayMicros());
-    line.put("bidirectional", operation.isBidirectional());
+    line.put("bidirectional", operation.options().isBidirectional());
+    line.put("protection", operation.options().isProtected() ? Protection.STANDBY.name() : "");
     line.put("region", operation.region());
     line.values().removeIf(value -> value.equals("") || value.equals(0L) || value.equals(false));
+    if (operation.options().priority() != Operation.Options.DEFAULT.priority()) {
+      line.put("priority", operation.options().priority());
+    }
     line.put("at_ms", operation.atMicros() / 1e3);
     return line;
   }
@@ -132,8 +138,7 @@ final class TraceFile implements Workload, Closeable {
               getText(line, "destination"),
               getInteger(line, "bandwidth_mbps"),
               getInteger(line, "max_delay_us"),
-              line.has("bidirectional")
-                  && getField(line, "bidirectional", JsonNode::isBoolean).asBoolean());
+              parseOptions(line));
       case RESIZE ->
           Operation.createForId(
               atMicros, kind, region, getText(line, "id"), getInteger(line, "bandwidth_mbps"));
@@ -145,6 +150,25 @@ final class TraceFile implements Workload, Closeable {
         yield Operation.createForSwitch(atMicros, kind, region, getText(line, "switch"), port);
       }
     };
+  }
+
+  private static Operation.Options parseOptions(JsonNode line) {
+    String protection = line.has("protection") ? getText(line, "protection") : "NONE";
+    if (!protection.equals("NONE") && !protection.equals("STANDBY")) {
+      throw new IllegalArgumentException(
+          "protection \"" + protection + "\" must be NONE or STANDBY");
+    }
+    long priority =
+        line.has("priority") ? getInteger(line, "priority") : DemandOptions.DEFAULT_PRIORITY;
+    if (priority < 0 || priority > DemandOptions.LOWEST_PRIORITY) {
+      throw new IllegalArgumentException(
+          "priority " + priority + " must be in the range 0 to " + DemandOptions.LOWEST_PRIORITY);
+    }
+    return new Operation.Options(
+        line.has("bidirectional")
+            && getField(line, "bidirectional", JsonNode::isBoolean).asBoolean(),
+        protection.equals("STANDBY"),
+        (int) priority);
   }
 
   /** Node-link JSON allows numbers as node ids, so a trace may name them as numbers too. */

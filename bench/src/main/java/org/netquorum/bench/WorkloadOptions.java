@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.history.NetworkIndex;
+import org.netquorum.model.DemandOptions;
 import picocli.CommandLine.Option;
 
 /** The command-line options of a generated workload. */
@@ -77,6 +78,19 @@ public final class WorkloadOptions {
   double bidirectionalShare;
 
   @Option(
+      names = "--protected-share",
+      paramLabel = "FRACTION",
+      description = "The share of new reservations with a standby path, from 0 to 1. Default: 0.")
+  double protectedShare;
+
+  @Option(
+      names = "--priorities",
+      split = ",",
+      paramLabel = "PRIORITY=WEIGHT",
+      description = "The priorities of new reservations, as in 1=10,4=90. Default: 4=1.")
+  Map<Integer, Double> weightsByPriority = Map.of(DemandOptions.DEFAULT_PRIORITY, 1.0);
+
+  @Option(
       names = "--id-prefix",
       description = "Concurrent bench processes need disjoint prefixes. Default: ${DEFAULT-VALUE}.")
   String idPrefix = "bench-";
@@ -94,10 +108,17 @@ public final class WorkloadOptions {
           "--warm-up %s, --zipf %s and --preload %s must not be negative"
               .formatted(warmUpSeconds, zipfExponent, preloadCount));
     }
-    if (!(bidirectionalShare >= 0 && bidirectionalShare <= 1)) {
-      throw new IllegalArgumentException(
-          "--bidirectional-share " + bidirectionalShare + " must be in the range 0 to 1");
-    }
+    requireFraction("--bidirectional-share", bidirectionalShare);
+    requireFraction("--protected-share", protectedShare);
+    weightsByPriority.forEach((priority, weight) -> {
+      if (priority < 0
+          || priority > DemandOptions.LOWEST_PRIORITY
+          || !(weight > 0 && weight <= 1e9)) {
+        throw new IllegalArgumentException(
+            "--priorities %d=%s must have a priority from 0 to %d, and a weight above 0 and up to 1e9"
+                .formatted(priority, weight, DemandOptions.LOWEST_PRIORITY));
+      }
+    });
     Phase base =
         new Phase(
                 "main",
@@ -112,6 +133,12 @@ public final class WorkloadOptions {
             .mapToObj(
                 index -> base.withSettings("name=phase-" + (index + 1) + "," + phases.get(index)))
             .toList();
+  }
+
+  private static void requireFraction(String name, double value) {
+    if (!(value >= 0 && value <= 1)) {
+      throw new IllegalArgumentException(name + " " + value + " must be in the range 0 to 1");
+    }
   }
 
   int getPreloadCount(NetworkIndex network) {

@@ -54,7 +54,7 @@ final class CapacityCheck {
         if (fromMicros < untilMicros) {
           finding.addEvidence(1);
           ReservationValue value = group.getFirst().getCall().getReply();
-          int[] directions = network.getDirections(value);
+          int[] directions = network.getBookedDirections(value);
           changes.add(new BookingChange(fromMicros, value.getBandwidthMbps(), directions));
           changes.add(new BookingChange(untilMicros, -value.getBandwidthMbps(), directions));
         }

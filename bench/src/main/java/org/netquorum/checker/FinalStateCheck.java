@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,21 +15,27 @@ import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.LinkRead;
 import org.netquorum.history.wire.PacketTrace;
+import org.netquorum.history.wire.PacketTrace.Origin;
 import org.netquorum.history.wire.ReservationValue;
 import org.netquorum.history.wire.SwitchAudit;
 
 /**
  * After the run, rules, meters and bookings equal the committed paths.
  *
- * <p>In each direction, a reservation's packet follows its path. If a switch holds no more rules
- * than those packets use, none is an orphan. A switch that is still down cannot retire its paths,
- * so orphan rules, gates and retiring bandwidth are checked only if every switch is up.
+ * <p>In each direction, a reservation's packet follows its path, and the rules of a standby path
+ * deliver one too. If a switch holds no more rules than those packets use, none is an orphan. A
+ * switch that is still down cannot retire its paths, so orphan rules, gates and retiring bandwidth
+ * are checked only if every switch is up.
  */
 final class FinalStateCheck {
   /** The time after a repair that a gate is allowed to stay closed. */
   private static final long GATE_OPENING_MICROS = 2_000_000;
 
-  private record Direction(String id, boolean isReverse) {}
+  private record TracedPath(String id, boolean isReverse, Origin origin) {
+    static TracedPath of(PacketTrace trace) {
+      return new TracedPath(trace.getId(), trace.getReverse(), trace.getOrigin());
+    }
+  }
 
   private final History history;
   private final NetworkIndex network;
@@ -74,6 +81,7 @@ final class FinalStateCheck {
             .map(SwitchAudit::getSwitch)
             .collect(Collectors.toSet());
     checkPaths(downSwitches);
+    checkPathPairs(downSwitches);
     checkBookings(downSwitches.isEmpty());
     if (downSwitches.isEmpty()) {
       checkTableSizes(audits);
@@ -85,7 +93,7 @@ final class FinalStateCheck {
     for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
       PacketTrace trace = entry.getPacketTrace();
       ReservationValue value = reservations.get(trace.getId());
-      if (!trace.getFinal() || value == null) {
+      if (!trace.getFinal() || value == null || trace.getOrigin() != Origin.INGRESS) {
         continue;
       }
       value = NetworkIndex.selectDirection(value, trace.getReverse());
@@ -93,7 +101,10 @@ final class FinalStateCheck {
         continue;
       }
       paths.addEvidence(1);
-      if (!followsPath(trace, value)) {
+      // The ingress stays on the standby path while the other one is damped.
+      if (!followsPath(trace, value)
+          && !(outages.mayHaveSwitchedOver(value)
+              && followsPath(trace, NetworkIndex.selectStandby(value)))) {
         paths.addViolation(
             "%s is %s on %s, but its packet has outcome %s via %s",
             trace.getId(),
@@ -105,23 +116,67 @@ final class FinalStateCheck {
     }
   }
 
+  private void checkPathPairs(Set<Integer> downSwitches) {
+    Map<TracedPath, PacketTrace> traces = new HashMap<>();
+    for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
+      if (entry.getPacketTrace().getOrigin() != Origin.INGRESS) {
+        traces.put(TracedPath.of(entry.getPacketTrace()), entry.getPacketTrace());
+      }
+    }
+    reservations.forEach((id, twoWay) ->
+        listTracedPaths(id, twoWay)
+            .forEach((path, value) -> {
+              if (path.origin() == Origin.INGRESS || downSwitches.contains(value.getSource())) {
+                return;
+              }
+              PacketTrace trace = traces.get(path);
+              if (trace == null || !followsPath(trace, value)) {
+                paths.addViolation(
+                    "the rules of %s deliver no packet along its %s path %s",
+                    id,
+                    path.origin(),
+                    Arrays.stream(network.getDirections(value))
+                        .mapToObj(network::formatDirection)
+                        .toList());
+              }
+            }));
+  }
+
+  /** Returns each path of a reservation as a one-way value, by the traces that show its rules. */
+  private static Map<TracedPath, ReservationValue> listTracedPaths(
+      String id, ReservationValue twoWay) {
+    Map<TracedPath, ReservationValue> values = new LinkedHashMap<>();
+    for (boolean isReverse : twoWay.getBidirectional() ? List.of(false, true) : List.of(false)) {
+      ReservationValue value = NetworkIndex.selectDirection(twoWay, isReverse);
+      if (value.getStandbyHopsCount() == 0) {
+        values.put(new TracedPath(id, isReverse, Origin.INGRESS), value);
+      } else {
+        values.put(new TracedPath(id, isReverse, Origin.PRIMARY), value);
+        values.put(
+            new TracedPath(id, isReverse, Origin.STANDBY), NetworkIndex.selectStandby(value));
+      }
+    }
+    return values;
+  }
+
   private static boolean followsPath(PacketTrace trace, ReservationValue value) {
+    int firstHop = trace.getOrigin() == Origin.INGRESS ? 0 : 1;
     int hopCount = value.getHopsCount() / 3;
     if (hopCount == 0) {
       return trace.getOutcome() == PacketTrace.Outcome.NO_RULE && trace.getSwitchesCount() <= 1;
     }
     return trace.getOutcome() == PacketTrace.Outcome.DELIVERED
-        && trace.getSwitchesCount() == hopCount
-        && IntStream.range(0, hopCount)
-            .allMatch(hop -> trace.getSwitches(hop) == value.getHops(3 * hop))
-        && IntStream.range(0, hopCount)
-            .allMatch(hop -> trace.getOutPorts(hop) == value.getHops(3 * hop + 2));
+        && trace.getSwitchesCount() == hopCount - firstHop
+        && IntStream.range(firstHop, hopCount)
+            .allMatch(hop ->
+                trace.getSwitches(hop - firstHop) == value.getHops(3 * hop)
+                    && trace.getOutPorts(hop - firstHop) == value.getHops(3 * hop + 2));
   }
 
   private void checkBookings(boolean allSwitchesUp) {
     long[] expectedMbps = new long[network.getDirectionCount()];
     for (ReservationValue value : reservations.values()) {
-      for (int direction : network.getDirections(value)) {
+      for (int direction : network.getBookedDirections(value)) {
         expectedMbps[direction] += value.getBandwidthMbps();
       }
     }
@@ -160,15 +215,15 @@ final class FinalStateCheck {
   }
 
   /** Adds each shared rule of the final traces once, and returns the paths that use them. */
-  private Set<Direction> countSharedRules(int[] ruleCounts) {
-    Set<Direction> segmentPaths = new HashSet<>();
+  private Set<TracedPath> countSharedRules(int[] ruleCounts) {
+    Set<TracedPath> segmentPaths = new HashSet<>();
     LongOpenHashSet rules = new LongOpenHashSet();
     for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
       PacketTrace trace = entry.getPacketTrace();
       if (!trace.getFinal() || trace.getSharedRulesCount() == 0) {
         continue;
       }
-      segmentPaths.add(new Direction(trace.getId(), trace.getReverse()));
+      segmentPaths.add(TracedPath.of(trace));
       for (int offset = 0; offset < trace.getSharedRulesCount(); offset += 2) {
         int switchIndex = trace.getSharedRules(offset);
         if (rules.add((long) switchIndex << 32 | trace.getSharedRules(offset + 1))) {
@@ -182,22 +237,24 @@ final class FinalStateCheck {
   private void checkTableSizes(List<SwitchAudit> audits) {
     int[] ruleCounts = new int[network.getSwitchCount()];
     int[] meterCounts = new int[network.getSwitchCount()];
-    Set<Direction> segmentPaths = countSharedRules(ruleCounts);
+    Set<TracedPath> segmentPaths = countSharedRules(ruleCounts);
     int[] downCounts = new int[network.getSwitchCount()];
     Set<Integer> segmentEgresses = new HashSet<>();
     reservations.forEach((id, twoWay) -> {
-      for (boolean isReverse : twoWay.getBidirectional() ? List.of(false, true) : List.of(false)) {
-        ReservationValue value = NetworkIndex.selectDirection(twoWay, isReverse);
-        ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
-        meterCounts[value.getSource()] += value.getHopsCount() > 0 ? 1 : 0;
-        downCounts[value.getDestination()] += value.getHopsCount() == 0 ? 1 : 0;
-        if (segmentPaths.contains(new Direction(id, isReverse))) {
-          segmentEgresses.add(value.getDestination());
-        } else {
-          Arrays.stream(network.getDirections(value))
-              .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
-        }
-      }
+      listTracedPaths(id, twoWay)
+          .forEach((path, value) -> {
+            if (path.origin() != Origin.STANDBY) {
+              ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
+              meterCounts[value.getSource()] += value.getHopsCount() > 0 ? 1 : 0;
+            }
+            downCounts[value.getDestination()] += value.getHopsCount() == 0 ? 1 : 0;
+            if (segmentPaths.contains(path)) {
+              segmentEgresses.add(value.getDestination());
+            } else {
+              Arrays.stream(network.getDirections(value))
+                  .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
+            }
+          });
     });
     for (SwitchAudit audit : audits) {
       int index = audit.getSwitch();

@@ -37,10 +37,20 @@ final class ForwardingCheck {
 
   private final Map<RuleKey, Long> conversionMicros = new HashMap<>();
 
+  /** The lowest number among the priorities of the run; no such reservation is preempted. */
+  private final int highestPriority;
+
   private record RuleKey(String id, long revision, boolean isReverse, int hop) {}
 
   private ForwardingCheck(History history, Outages outages) {
     upgradeMicros = findUpgradeMicros(history);
+    highestPriority =
+        history.getEntries(Entry.EventCase.CALL).stream()
+            .map(Entry::getCall)
+            .filter(call -> call.hasReply() || call.getKind() == Call.Kind.RESERVE)
+            .mapToInt(call -> call.hasReply() ? call.getReply().getPriority() : call.getPriority())
+            .min()
+            .orElse(0);
     this.history = history;
     this.outages = outages;
   }
@@ -94,7 +104,7 @@ final class ForwardingCheck {
     }
     List<Entry> calls = history.getCalls(trace.getId());
     Entry installed = findInstallation(calls, entry);
-    if (installed == null) {
+    if (installed == null || trace.getOrigin() != PacketTrace.Origin.INGRESS) {
       return;
     }
     boolean unchanged =
@@ -102,9 +112,10 @@ final class ForwardingCheck {
             .anyMatch(reply ->
                 reply.getStartUs() > entry.getEndUs()
                     && Replies.getRevision(reply) == Replies.getRevision(installed));
-    // Without a failure or a release, make-before-break leaves no gap even across revisions.
+    // Without a failure, a release or a preemption, no gap exists even across revisions.
     if (unchanged
         || (entry.getEndUs() < outages.getFirstFailureMicros()
+            && installed.getCall().getReply().getPriority() <= highestPriority
             && !mayBeReleased(calls, installed, entry))) {
       checkDelivery(entry, installed);
     }
@@ -189,7 +200,9 @@ final class ForwardingCheck {
   /** A rule written after its revision was installed had been removed or was overwritten. */
   private void checkRuleTimes(Entry entry, Entry installed) {
     PacketTrace trace = entry.getPacketTrace();
-    for (int hop = 0; hop < trace.getRuleWrittenUsCount(); hop++) {
+    // A switchover and its return rewrite the ingress rule within one revision.
+    int firstHop = outages.mayHaveSwitchedOver(installed.getCall().getReply()) ? 1 : 0;
+    for (int hop = firstHop; hop < trace.getRuleWrittenUsCount(); hop++) {
       int switchIndex = trace.getSwitches(hop);
       if (outages.mayHaveRestarted(
           switchIndex, installed.getStartUs() - RECONCILIATION_MICROS, entry.getEndUs())) {

@@ -2,11 +2,13 @@ package org.netquorum.checker;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.netquorum.history.History;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.NetworkChange;
+import org.netquorum.history.wire.ReservationValue;
 
 /** When each port and switch may have been up or down, according to the recorded changes. */
 final class Outages {
@@ -39,6 +41,13 @@ final class Outages {
         || changesByPort.containsKey(2 * link + 1)
         || changesBySwitch.containsKey(network.getSource(2 * link))
         || changesBySwitch.containsKey(network.getTarget(2 * link));
+  }
+
+  /** Returns whether {@code value} has a standby path, and a cause to have used it. */
+  boolean mayHaveSwitchedOver(ReservationValue value) {
+    return value.getStandbyHopsCount() > 0
+        && Arrays.stream(network.getBookedDirections(value))
+            .anyMatch(direction -> hasChanges(direction / 2));
   }
 
   /**

@@ -2,6 +2,8 @@ package org.netquorum.checker;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ReservationState;
 import org.netquorum.history.History;
@@ -9,7 +11,10 @@ import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Entry;
 import org.netquorum.history.wire.ReservationValue;
 
-/** Each returned path is a simple path of the topology within the reservation's delay bound. */
+/**
+ * Each returned path is a simple path of the topology within the reservation's delay bound. A
+ * standby path shares no link, transit switch or risk group with the path in use.
+ */
 final class PathCheck {
   private PathCheck() {}
 
@@ -20,6 +25,9 @@ final class PathCheck {
         paths.addEvidence(1);
         ReservationValue value = entry.getCall().getReply();
         String defect = findDefect(history.getNetwork(), value);
+        if (defect == null && value.getStandbyHopsCount() > 0) {
+          defect = findStandbyDefect(history.getNetwork(), value);
+        }
         if (defect != null) {
           paths.addViolation(
               "%s, revision %d: %s", entry.getCall().getId(), value.getRevision(), defect);
@@ -27,6 +35,32 @@ final class PathCheck {
       }
     }
     return List.of(paths);
+  }
+
+  private static @Nullable String findStandbyDefect(NetworkIndex network, ReservationValue value) {
+    ReservationValue standby = NetworkIndex.selectStandby(value);
+    String defect = findDefect(network, standby);
+    if (defect != null) {
+      return "standby_path: " + defect;
+    }
+    Set<String> sharedRisks = collectRisks(network, value);
+    sharedRisks.retainAll(collectRisks(network, standby));
+    return sharedRisks.isEmpty() ? null : "path and standby_path share " + sharedRisks;
+  }
+
+  private static Set<String> collectRisks(NetworkIndex network, ReservationValue value) {
+    Set<String> risks = new TreeSet<>();
+    for (int direction : network.getDirections(NetworkIndex.selectDirection(value, false))) {
+      risks.add("link " + network.formatDirection(direction & ~1));
+      network
+          .getLink(direction)
+          .getRiskGroupsList()
+          .forEach(name -> risks.add("risk group " + name));
+      if (network.getTarget(direction) != value.getDestination()) {
+        risks.add("switch " + network.getSwitchId(network.getTarget(direction)));
+      }
+    }
+    return risks;
   }
 
   private static @Nullable String findDefect(NetworkIndex network, ReservationValue value) {

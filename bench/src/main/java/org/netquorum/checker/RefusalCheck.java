@@ -11,8 +11,9 @@ import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.Entry;
 
 /**
- * NO_PATH is wrong if links that never failed during the run form a path within the bound.
- * NO_CAPACITY is wrong if not even all links do.
+ * NO_PATH is wrong if links that never failed during the run form a path within the bound. A
+ * protected reserve needs two paths, so it is exempt from that. NO_CAPACITY is wrong if not even
+ * all links do.
  */
 final class RefusalCheck {
   /** Each refusal costs one search, so a longer list is sampled. */
@@ -32,6 +33,7 @@ final class RefusalCheck {
         history.getEntries(Entry.EventCase.CALL).stream()
             .filter(entry -> entry.getCall().getKind() == Call.Kind.RESERVE)
             .filter(entry -> entry.getCall().getReason() == reason)
+            .filter(entry -> reason == Reason.NO_CAPACITY || !entry.getCall().getProtected())
             .toList();
     Graph<Integer, DefaultWeightedEdge> graph = history.getNetwork().createDelayGraph(includesLink);
     int stride = Math.ceilDiv(refusals.size(), MAX_SEARCH_COUNT);

@@ -82,7 +82,8 @@ final class ReservationCheck {
       for (Entry entry : group) {
         ReservationValue actual = entry.getCall().getReply();
         if (actual.getBandwidthMbps() != expected.getBandwidthMbps()
-            || !actual.getHopsList().equals(expected.getHopsList())) {
+            || !actual.getHopsList().equals(expected.getHopsList())
+            || !actual.getStandbyHopsList().equals(expected.getStandbyHopsList())) {
           revisions.addViolation(
               "%s: one revision has two paths or bandwidths%s",
               getId(calls), formatCalls(List.of(group.getFirst(), entry)));

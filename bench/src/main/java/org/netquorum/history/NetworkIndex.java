@@ -1,8 +1,12 @@
 package org.netquorum.history;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jgrapht.Graph;
@@ -10,9 +14,11 @@ import org.jgrapht.graph.DefaultWeightedEdge;
 import org.jgrapht.graph.WeightedPseudograph;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Link;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.Topology;
 import org.netquorum.history.wire.ReservationValue;
+import org.netquorum.model.DemandOptions;
 
 /** Maps the switches and ports of a topology to the indexes that a history uses. Immutable. */
 public final class NetworkIndex {
@@ -94,9 +100,26 @@ public final class NetworkIndex {
     return getSwitchId(getSource(direction)) + ":" + getSourcePort(direction);
   }
 
+  /** Returns the {@link #getDirections} of the reservation's path and of its standby path. */
+  public int[] getBookedDirections(ReservationValue value) {
+    return value.getStandbyHopsCount() == 0
+        ? getDirections(value)
+        : Ints.concat(getDirections(value), getDirections(selectStandby(value)));
+  }
+
+  /** Returns {@code value} with its standby path as its only path, which may be empty. */
+  public static ReservationValue selectStandby(ReservationValue value) {
+    return value.toBuilder()
+        .clearHops()
+        .addAllHops(value.getStandbyHopsList())
+        .setDelayUs(value.getStandbyDelayUs())
+        .clearStandbyHops()
+        .build();
+  }
+
   /**
-   * Returns the directions that the reservation books: those of its path, followed by those of its
-   * reverse path. Hops whose out_port the topology lacks are omitted.
+   * Returns the directions of the reservation's path, followed by those of its reverse path. Hops
+   * whose out_port the topology lacks are omitted.
    */
   public int[] getDirections(ReservationValue value) {
     int[] directions = new int[Math.max(0, value.getHopsCount() / 3 - 1)];
@@ -126,13 +149,23 @@ public final class NetworkIndex {
     }
     ReservationValue.Builder result = value.toBuilder().setBidirectional(false);
     if (isReverse) {
-      result.setSource(value.getDestination()).setDestination(value.getSource()).clearHops();
-      for (int offset = value.getHopsCount() - 3; offset >= 0; offset -= 3) {
-        result.addHops(value.getHops(offset));
-        result.addHops(value.getHops(offset + 2)).addHops(value.getHops(offset + 1));
-      }
+      result
+          .setSource(value.getDestination())
+          .setDestination(value.getSource())
+          .clearHops()
+          .addAllHops(reverseHops(value.getHopsList()))
+          .clearStandbyHops()
+          .addAllStandbyHops(reverseHops(value.getStandbyHopsList()));
     }
     return result.build();
+  }
+
+  private static List<Integer> reverseHops(List<Integer> hops) {
+    List<Integer> reversed = new ArrayList<>(hops.size());
+    for (int offset = hops.size() - 3; offset >= 0; offset -= 3) {
+      Collections.addAll(reversed, hops.get(offset), hops.get(offset + 2), hops.get(offset + 1));
+    }
+    return reversed;
   }
 
   /**
@@ -163,7 +196,19 @@ public final class NetworkIndex {
             .setMaxDelayUs(reservation.getMaxDelayUs())
             .setDelayUs(reservation.getDelayUs())
             .setBidirectional(reservation.getBidirectional())
+            .setProtected(reservation.getProtection() == Protection.STANDBY)
+            .setStandbyDelayUs(reservation.getStandbyDelayUs())
+            .setPriority(
+                reservation.hasPriority()
+                    ? reservation.getPriority()
+                    : DemandOptions.DEFAULT_PRIORITY)
             .setRevision(reservation.getRevision());
+    for (Hop hop : reservation.getStandbyPathList()) {
+      value
+          .addStandbyHops(findSwitch(hop.getSwitch()))
+          .addStandbyHops(hop.getInPort())
+          .addStandbyHops(hop.getOutPort());
+    }
     for (Hop hop : reservation.getPathList()) {
       value.addHops(findSwitch(hop.getSwitch())).addHops(hop.getInPort()).addHops(hop.getOutPort());
     }

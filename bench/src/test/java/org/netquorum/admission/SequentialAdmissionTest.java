@@ -13,7 +13,8 @@ import org.netquorum.history.NetworkIndex;
 
 class SequentialAdmissionTest {
   private static Operation createWrite(Kind kind, String id, long bandwidthMbps) {
-    return new Operation(0, kind, "", id, "a", 0, "b", bandwidthMbps, 100, false);
+    return new Operation(
+        0, kind, "", id, "a", 0, "b", bandwidthMbps, 100, Operation.Options.DEFAULT);
   }
 
   @Test

@@ -47,6 +47,31 @@ class WorkloadTest {
   }
 
   @Test
+  void sharesAndPrioritiesSurviveATrace() throws IOException {
+    List<Operation.Options> options =
+        exportOperations(
+                "--preload=2000",
+                "--duration=0.1",
+                "--protected-share=0.1",
+                "--bidirectional-share=0.5",
+                "--priorities=7=1,0=3")
+            .stream()
+            .filter(operation -> operation.kind() == Kind.RESERVE)
+            .limit(2000)
+            .map(Operation::options)
+            .toList();
+    assertEquals(200, (double) options.stream().filter(Operation.Options::isProtected).count(), 50);
+    assertEquals(
+        1000, (double) options.stream().filter(Operation.Options::isBidirectional).count(), 90);
+    assertEquals(1500, (double) options.stream().filter(each -> each.priority() == 0).count(), 80);
+    assertEquals(500, (double) options.stream().filter(each -> each.priority() == 7).count(), 80);
+    for (String invalid :
+        List.of("--protected-share=1.5", "--priorities=8=1", "--priorities=1=0")) {
+      assertThrows(IllegalArgumentException.class, () -> exportOperations(invalid));
+    }
+  }
+
+  @Test
   void phasesHaveTheirOwnRateAndMix() throws IOException {
     List<Operation> operations =
         exportOperations(

@@ -19,14 +19,15 @@ final class HistoryBuilder {
   private final List<Entry> entries = new ArrayList<>();
   private Footer.Builder footer = Footer.newBuilder();
 
-  HistoryBuilder() {
+  HistoryBuilder(Link... furtherLinks) {
     Topology.Builder topology = Topology.newBuilder();
     List.of("a", "b", "c").forEach(id -> topology.addNodes(Node.newBuilder().setId(id)));
     Link.Builder link =
         Link.newBuilder().setSourcePort(2).setTargetPort(1).setCapacityMbps(100).setDelayUs(10);
     topology
         .addLinks(link.setSource("a").setTarget("b"))
-        .addLinks(link.setSource("b").setTarget("c"));
+        .addLinks(link.setSource("b").setTarget("c"))
+        .addAllLinks(List.of(furtherLinks));
     add(
         0,
         0,

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.Link;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
@@ -28,6 +29,7 @@ import org.netquorum.history.HistoryFile;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Call;
 import org.netquorum.history.wire.Entry;
+import org.netquorum.history.wire.PacketTrace;
 import org.netquorum.history.wire.ReservationValue;
 
 /** Each check accepts what the promises allow, and fails on a history with one seeded defect. */
@@ -467,6 +469,71 @@ class HistoryCheckerTest {
             .addCall(1, 10, reserve.setReply(opposite))
             .addCall(1000, 1001, createCall(Call.Kind.FINAL, "q", 50).setReply(opposite)),
         "P2 capacity of held paths");
+  }
+
+  /** The standby of "r" is a direct link from a to c, on their ports 3. */
+  private static HistoryBuilder createProtected(List<Integer> standbyHops) {
+    ReservationValue.Builder value =
+        HistoryBuilder.createValue(60, 1).addAllStandbyHops(standbyHops).setStandbyDelayUs(20);
+    Link.Builder link = Link.newBuilder().setSource("a").setTarget("c").setSourcePort(3);
+    return new HistoryBuilder(link.setTargetPort(3).setCapacityMbps(100).setDelayUs(20).build())
+        .addCall(1, 10, createCall(RESERVE, "r", 60).setReply(value))
+        .addCall(1000, 1001, createCall(Call.Kind.FINAL, "r", 60).setReply(value))
+        .setSettled(true)
+        .addTrace(900, PacketTrace.Outcome.DELIVERED, 3, 5)
+        .add(900, 901, createPathTrace(PacketTrace.Origin.PRIMARY, List.of(1, 2), List.of(2, 0)));
+  }
+
+  private static HistoryBuilder createProtected() {
+    return createProtected(List.of(0, 0, 3, 2, 3, 0))
+        .add(900, 901, createPathTrace(PacketTrace.Origin.STANDBY, List.of(2), List.of(0)));
+  }
+
+  private static Entry.Builder createPathTrace(
+      PacketTrace.Origin origin, List<Integer> switches, List<Integer> outPorts) {
+    return Entry.newBuilder()
+        .setPacketTrace(
+            PacketTrace.newBuilder()
+                .setId("r")
+                .setFinal(true)
+                .setOrigin(origin)
+                .setOutcome(PacketTrace.Outcome.DELIVERED)
+                .addAllSwitches(switches)
+                .addAllOutPorts(outPorts));
+  }
+
+  @Test
+  void standbyPathHasItsOwnRulesButNoIngressRule() {
+    assertValid(createProtected().addTables(0, 1, 1).addTables(1, 1, 0).addTables(2, 2, 0));
+    assertViolated(createProtected().addTables(2, 3, 0), "final no orphan rule");
+    assertViolated(createProtected(List.of(0, 0, 3, 2, 3, 0)), "final rules equal paths");
+  }
+
+  @Test
+  void standbyPathIsDisjointAndBooked() {
+    assertViolated(
+        createProtected(HistoryBuilder.createValue(60, 1).getHopsList()),
+        "P2 paths and delay bounds",
+        "P2 capacity of held paths",
+        "final rules equal paths");
+    ReservationValue.Builder direct =
+        HistoryBuilder.createValue(50, 2).clearHops().addAllHops(List.of(0, 0, 3, 2, 3, 0));
+    assertViolated(
+        createProtected()
+            .addCall(1, 10, createCall(RESERVE, "q", 50).setReply(direct))
+            .addCall(1000, 1001, createCall(Call.Kind.FINAL, "q", 50).setReply(direct)),
+        "P2 capacity of held paths");
+  }
+
+  @Test
+  void onlyAFailureJustifiesASwitchoverWithinOneRevision() {
+    assertViolated(
+        createProtected().addTrace(100, PacketTrace.Outcome.FAILED_ELEMENT, 1, 50),
+        "F3 no valid rule removed");
+    assertValid(
+        createProtected()
+            .addLinkChange(40, false)
+            .addTrace(100, PacketTrace.Outcome.FAILED_ELEMENT, 1, 50));
   }
 
   @Test

@@ -8,9 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.Hop;
+import org.netquorum.api.Payload;
+import org.netquorum.api.Reservation;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
+import org.netquorum.emulator.PathTracer;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
@@ -65,6 +69,11 @@ final class TraceCommand extends ClientCommand<Trace> {
           "Forward at the first switch by its flow cache, as for an active flow, or by its tables. Default: the cache.")
   private boolean cached;
 
+  @Option(
+      names = "--standby",
+      description = "With ID: trace the standby path from its second switch, not the path in use.")
+  private boolean tracesStandby;
+
   @Override
   Trace sendRequest(NetquorumClient client) throws IOException {
     Path directory = command.findOption("--directory").getValue();
@@ -78,10 +87,50 @@ final class TraceCommand extends ClientCommand<Trace> {
             .toList();
     try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
       List<Trace> traces = emulators.tracePackets(packets);
+      if (tracesStandby) {
+        traces = traceStandby(client, emulators, traces);
+      }
       return traces.size() == 1
           ? traces.getFirst()
           : traces.getFirst().toBuilder().setReverse(traces.getLast()).build();
     }
+  }
+
+  private List<Trace> traceStandby(
+      NetquorumClient client, EmulatorClient emulators, List<Trace> ingressTraces) {
+    if (reservationId == null) {
+      throw new IllegalArgumentException("--standby needs a reservation ID");
+    }
+    Reservation reservation =
+        client.getReservation(GetReservationRequest.newBuilder().setId(reservationId).build());
+    if (reservation.getStandbyPathCount() == 0) {
+      throw new IllegalArgumentException("reservation " + reservationId + " has no standby path");
+    }
+    PathTracer tracer = new PathTracer();
+    emulators.dumpTables(tracer::addTables);
+    PathTracer.Path forward =
+        new PathTracer.Path(
+            reservation.getStandbyPathList(),
+            ingressTraces.getFirst().getHops(0).getCookie(),
+            reservation.getPayload() == Payload.ETHERNET);
+    List<PathTracer.Path> paths =
+        List.of(forward, forward.reverse()).subList(0, ingressTraces.size());
+    List<List<Trace>> traces = tracer.tracePaths(emulators, paths);
+    List<Trace> results = new ArrayList<>();
+    for (int index = 0; index < paths.size(); index++) {
+      Hop second = paths.get(index).hops().get(1);
+      results.add(
+          traces.get(index).isEmpty()
+              ? Trace.newBuilder()
+                  .setOutcome(Trace.Outcome.NO_RULE)
+                  .addHops(
+                      TraceHop.newBuilder()
+                          .setSwitch(second.getSwitch())
+                          .setInPort(second.getInPort()))
+                  .build()
+              : traces.get(index).getFirst());
+    }
+    return results;
   }
 
   @Override
