@@ -2,7 +2,9 @@ package org.netquorum.inventory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,17 +12,28 @@ import java.util.List;
  * {@code String} costs three cache misses (journal/wide-reads.md).
  */
 public final class EncodedIds {
+  static final EncodedIds EMPTY = new EncodedIds(new byte[0], new int[1]);
+
   private final byte[] bytes;
   private final int[] offsets;
 
-  EncodedIds(List<Inventory.Switch> switches) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    offsets = new int[switches.size() + 1];
-    for (int index = 0; index < switches.size(); index++) {
-      output.writeBytes(switches.get(index).id().getBytes(UTF_8));
-      offsets[index + 1] = output.size();
+  private EncodedIds(byte[] bytes, int[] offsets) {
+    this.bytes = bytes;
+    this.offsets = offsets;
+  }
+
+  /** Returns these ids, followed by those of {@code switches}. */
+  EncodedIds appendIds(List<Inventory.Switch> switches) {
+    if (switches.isEmpty()) {
+      return this;
     }
-    bytes = output.toByteArray();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    int[] newOffsets = Arrays.copyOf(offsets, offsets.length + switches.size());
+    for (int position = 0; position < switches.size(); position++) {
+      output.writeBytes(switches.get(position).id().getBytes(UTF_8));
+      newOffsets[offsets.length + position] = bytes.length + output.size();
+    }
+    return new EncodedIds(Bytes.concat(bytes, output.toByteArray()), newOffsets);
   }
 
   /** The caller must not modify the array. */

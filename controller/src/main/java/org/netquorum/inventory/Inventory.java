@@ -2,13 +2,9 @@ package org.netquorum.inventory;
 
 import com.google.common.base.Suppliers;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -42,21 +38,15 @@ public final class Inventory {
   private final AttributeTable<SwitchAttributes> switchAttributes;
   private final AttributeTable<LinkAttributes> linkAttributes;
   private final long graphRevision;
-  private final List<Switch> switches;
+  private final SwitchTable switches;
+  private final LinkTable links;
+
+  // Searches read these arrays of {@code links}, with one indirection less.
   private final int[] sources;
   private final int[] ports;
   private final long[] capacitiesMbps;
   private final int[] delaysMicros;
-  private final Object2IntOpenHashMap<String> indexById;
-  private final Long2IntOpenHashMap indexByDpid;
-  private final Map<String, int[]> removedIndexesById;
-  private final BitSet removedSwitches;
-  private final BitSet removedLinks;
-  private final int[][] allOutgoingLinks;
-  private final int[][] outgoingLinks;
-  private final EncodedIds encodedIds;
   private final Supplier<Drains> drains = Suppliers.memoize(() -> new Drains(this));
-  private final Supplier<Set<String>> regions = Suppliers.memoize(this::collectRegions);
   private final Supplier<Set<String>> riskGroups = Suppliers.memoize(this::collectRiskGroups);
 
   /**
@@ -114,80 +104,36 @@ public final class Inventory {
       int[] delaysMicros,
       BitSet removedSwitches,
       BitSet removedLinks) {
-    this.revision = revision;
-    this.logIndex = logIndex;
-    graphRevision = revision;
-    switchAttributes = NO_SWITCH_ATTRIBUTES;
-    linkAttributes = NO_LINK_ATTRIBUTES;
-    removedIndexesById = new HashMap<>();
-    this.removedSwitches = removedSwitches;
-    this.removedLinks = removedLinks;
-    this.switches = List.copyOf(switches);
-    this.sources = sources;
-    this.ports = ports;
-    this.capacitiesMbps = capacitiesMbps;
-    this.delaysMicros = delaysMicros;
-    encodedIds = new EncodedIds(switches);
-    indexById = new Object2IntOpenHashMap<>(switches.size());
-    indexByDpid = new Long2IntOpenHashMap(switches.size());
-    int[] degrees = new int[switches.size()];
-    for (int source : sources) {
-      degrees[source]++;
-    }
-    allOutgoingLinks = new int[switches.size()][];
-    for (int index = 0; index < switches.size(); index++) {
-      if (!removedSwitches.get(index)) {
-        indexById.put(switches.get(index).id(), index);
-      } else {
-        removedIndexesById.merge(
-            switches.get(index).id(),
-            new int[] {index},
-            (first, second) ->
-                IntStream.concat(Arrays.stream(first), Arrays.stream(second)).toArray());
-      }
-      indexByDpid.put(switches.get(index).dpid(), index);
-      allOutgoingLinks[index] = new int[degrees[index]];
-    }
-    for (int link = sources.length - 1; link >= 0; link--) {
-      allOutgoingLinks[sources[link]][--degrees[sources[link]]] = link;
-    }
-    outgoingLinks = allOutgoingLinks.clone();
-    for (int link = 0; link < sources.length; link++) {
-      int source = sources[link];
-      if (removedLinks.get(link >> 1)
-          && outgoingLinks[source].length == allOutgoingLinks[source].length) {
-        outgoingLinks[source] =
-            Arrays.stream(allOutgoingLinks[source])
-                .filter(other -> !removedLinks.get(other >> 1))
-                .toArray();
-      }
-    }
+    this(
+        revision,
+        logIndex,
+        revision,
+        SwitchTable.EMPTY.withSwitches(switches, removedSwitches),
+        LinkTable.EMPTY.withLinks(
+            switches.size(), sources, ports, capacitiesMbps, delaysMicros, removedLinks),
+        NO_SWITCH_ATTRIBUTES,
+        NO_LINK_ATTRIBUTES);
   }
 
   private Inventory(
-      Inventory graph,
       long revision,
       long logIndex,
+      long graphRevision,
+      SwitchTable switches,
+      LinkTable links,
       AttributeTable<SwitchAttributes> switchAttributes,
       AttributeTable<LinkAttributes> linkAttributes) {
     this.revision = revision;
     this.logIndex = logIndex;
+    this.graphRevision = graphRevision;
+    this.switches = switches;
+    this.links = links;
     this.switchAttributes = switchAttributes;
     this.linkAttributes = linkAttributes;
-    graphRevision = graph.graphRevision;
-    switches = graph.switches;
-    sources = graph.sources;
-    ports = graph.ports;
-    capacitiesMbps = graph.capacitiesMbps;
-    delaysMicros = graph.delaysMicros;
-    indexById = graph.indexById;
-    indexByDpid = graph.indexByDpid;
-    removedIndexesById = graph.removedIndexesById;
-    removedSwitches = graph.removedSwitches;
-    removedLinks = graph.removedLinks;
-    allOutgoingLinks = graph.allOutgoingLinks;
-    outgoingLinks = graph.outgoingLinks;
-    encodedIds = graph.encodedIds;
+    sources = links.sources();
+    ports = links.ports();
+    capacitiesMbps = links.capacitiesMbps();
+    delaysMicros = links.delaysMicros();
   }
 
   /** Returns a version with this graph and the given attributes, in constant time. */
@@ -196,13 +142,51 @@ public final class Inventory {
       long logIndex,
       AttributeTable<SwitchAttributes> switchAttributes,
       AttributeTable<LinkAttributes> linkAttributes) {
-    return new Inventory(this, revision, logIndex, switchAttributes, linkAttributes);
+    return new Inventory(
+        revision, logIndex, graphRevision, switches, links, switchAttributes, linkAttributes);
+  }
+
+  /** Starts a change of the graph, after which the indexes have the given bounds. */
+  public GraphEditor editGraph(int switchCount, int linkCount) {
+    return new GraphEditor(this, switches, links, switchCount, linkCount);
+  }
+
+  Inventory withGraph(long revision, SwitchTable switches, LinkTable links) {
+    return new Inventory(
+        revision, logIndex, revision, switches, links, switchAttributes, linkAttributes);
   }
 
   /** Returns whether only changes of attributes lie between this version and {@code other}. */
-  @SuppressWarnings("ReferenceEquality") // Each graph has its own arrays.
+  @SuppressWarnings("ReferenceEquality") // Each graph has its own table.
   public boolean sharesGraph(Inventory other) {
-    return sources == other.sources && capacitiesMbps == other.capacitiesMbps;
+    return links == other.links;
+  }
+
+  /**
+   * Returns the indexes of the switches that differ from those of {@code other}, or that only one
+   * of the two has. Versions that share their switches need no comparison.
+   */
+  public BitSet findChangedSwitches(Inventory other) {
+    return switches.findChangedIndexes(other.switches);
+  }
+
+  /**
+   * As {@link #findChangedSwitches}, by link index. Attributes do not count. It takes 0.3 ms for
+   * 400,000 links that share nothing.
+   */
+  public BitSet findChangedLinks(Inventory other) {
+    return links.findChangedIndexes(other.links);
+  }
+
+  /** Returns the directed links of both versions whose delay or presence differs, ascending. */
+  public IntStream findLinksAffectingPaths(Inventory other) {
+    int linkCount = Math.min(sources.length, other.sources.length);
+    return findChangedLinks(other).stream()
+        .takeWhile(index -> 2 * index < linkCount)
+        .filter(index ->
+            delaysMicros[index] != other.delaysMicros[index]
+                || isLinkRemoved(2 * index) != other.isLinkRemoved(2 * index))
+        .flatMap(index -> IntStream.of(2 * index, 2 * index + 1));
   }
 
   /** Returns the sequence number of the decision that last changed the graph. */
@@ -229,15 +213,11 @@ public final class Inventory {
   }
 
   public boolean hasRegion(String name) {
-    return regions.get().contains(name);
+    return switches.hasRegion(name);
   }
 
   public boolean hasRiskGroup(String name) {
     return riskGroups.get().contains(name);
-  }
-
-  private Set<String> collectRegions() {
-    return switches.stream().map(Switch::region).collect(Collectors.toSet());
   }
 
   private Set<String> collectRiskGroups() {
@@ -267,7 +247,7 @@ public final class Inventory {
 
   /** Returns the bound of the switch indexes, which includes removed switches. */
   public int getSwitchCount() {
-    return switches.size();
+    return switches.getCount();
   }
 
   /** Returns the bound of the directed links, which includes removed links. */
@@ -276,51 +256,49 @@ public final class Inventory {
   }
 
   public int getPresentSwitchCount() {
-    return switches.size() - removedSwitches.cardinality();
+    return switches.getCount() - switches.getRemovedCount();
   }
 
   public int getPresentLinkCount() {
-    return sources.length / 2 - removedLinks.cardinality();
+    return sources.length / 2 - links.removed().cardinality();
   }
 
   public boolean isSwitchRemoved(int switchIndex) {
-    return removedSwitches.get(switchIndex);
+    return switches.isRemoved(switchIndex);
   }
 
   public boolean isLinkRemoved(int directedLink) {
-    return removedLinks.get(directedLink >> 1);
+    return links.removed().get(directedLink >> 1);
   }
 
   public Switch getSwitch(int switchIndex) {
-    return switches.get(switchIndex);
+    return switches.getSwitch(switchIndex);
   }
 
   public EncodedIds getEncodedIds() {
-    return encodedIds;
+    return switches.getEncodedIds();
   }
 
   /** Returns the index of the switch that is not removed, or -1. */
   public int findSwitch(String id) {
-    return indexById.getOrDefault(id, -1);
+    return switches.findById(id);
   }
 
   /**
    * Returns the removed switches whose id this present one has. The caller must not modify them.
    */
   public int[] findReplacedSwitches(int switchIndex) {
-    return removedIndexesById.isEmpty() || isSwitchRemoved(switchIndex)
-        ? IntArrays.EMPTY_ARRAY
-        : removedIndexesById.getOrDefault(switches.get(switchIndex).id(), IntArrays.EMPTY_ARRAY);
+    return switches.findReplaced(switchIndex);
   }
 
   /** Returns the switch index, or -1. It finds a removed switch, whose rules must be deleted. */
   public int findSwitchByDpid(long dpid) {
-    return indexByDpid.getOrDefault(dpid, -1);
+    return switches.findByDpid(dpid);
   }
 
   /** Returns the directed link that leaves the switch on {@code port}, or -1. */
   public int findLink(int switchIndex, int port) {
-    for (int link : outgoingLinks[switchIndex]) {
+    for (int link : links.outgoing()[switchIndex]) {
       if (ports[link] == port) {
         return link;
       }
@@ -332,19 +310,19 @@ public final class Inventory {
    * Returns the directed links that leave the switch, ascending. The caller must not modify them.
    */
   public int[] getOutgoingLinks(int switchIndex) {
-    return outgoingLinks[switchIndex];
+    return links.outgoing()[switchIndex];
   }
 
   /** As {@link #getOutgoingLinks}, with the removed links, so that a link keeps its position. */
   public int[] getAllOutgoingLinks(int switchIndex) {
-    return allOutgoingLinks[switchIndex];
+    return links.allOutgoing()[switchIndex];
   }
 
   /** Returns the removed directed links that left the switch on {@code port}. */
   public int[] findRemovedLinks(int switchIndex, int port) {
-    return outgoingLinks[switchIndex].length == allOutgoingLinks[switchIndex].length
+    return links.outgoing()[switchIndex].length == links.allOutgoing()[switchIndex].length
         ? IntArrays.EMPTY_ARRAY
-        : Arrays.stream(allOutgoingLinks[switchIndex])
+        : Arrays.stream(links.allOutgoing()[switchIndex])
             .filter(link -> ports[link] == port && isLinkRemoved(link))
             .toArray();
   }

@@ -8,7 +8,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -98,7 +97,8 @@ public final class PathPlanner {
     int linkCount = base.getDirectedLinkCount();
     boolean hasSameGraph =
         changed.getSwitchCount() == base.getSwitchCount()
-            && IntStream.range(0, linkCount)
+            && changed
+                .findLinksAffectingPaths(base)
                 .allMatch(link -> changed.getDelayMicros(link) == base.getDelayMicros(link));
     // The shared finders are cached by revision, and that of a change may never exist.
     PathFinder finder =

@@ -2,7 +2,6 @@ package org.netquorum.reservation;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.Timing;
@@ -114,7 +113,7 @@ public final class RemovalBarrier {
 
   private static boolean hasNewRemoval(Inventory previous, Inventory inventory) {
     return inventory.getGraphRevision() != previous.getGraphRevision()
-        && IntStream.range(0, inventory.getSwitchCount())
+        && inventory.findChangedSwitches(previous).stream()
             .filter(inventory::isSwitchRemoved)
             .anyMatch(
                 index -> index >= previous.getSwitchCount() || !previous.isSwitchRemoved(index));

@@ -44,11 +44,24 @@ final class ArcEvaluator {
     if (bestWeight >= 0) {
       return bestWeight;
     }
+    int addedLink = graph.findAddedLink(arc);
+    if (addedLink != SearchGraph.NO_ARC) {
+      return recordWeight(
+          arc,
+          filter.isUsable(addedLink)
+              ? Weights.getLinkWeight(graph.inventory(), addedLink)
+              : Weights.INFINITY,
+          SearchGraph.packAlternative(addedLink, SearchGraph.NO_ARC));
+    }
     bestWeight = Weights.INFINITY;
     long bestAlternative = 0;
     int end = graph.alternativeOffsets()[(arc >> 1) + 1];
     for (int index = graph.alternativeOffsets()[arc >> 1]; index < end; index++) {
       long alternative = SearchGraph.orientAlternative(graph.alternatives()[index], arc);
+      if (SearchGraph.getSecond(alternative) == SearchGraph.NO_ARC
+          && graph.obsoleteLinks().get(SearchGraph.getFirst(alternative) >> 1)) {
+        continue;
+      }
       long lowerBound =
           SearchGraph.computeLowerBound(alternative, graph.inventory(), graph.lowerBounds());
       if (lowerBound >= bestWeight) {
@@ -63,10 +76,14 @@ final class ArcEvaluator {
         break;
       }
     }
+    return recordWeight(arc, bestWeight, bestAlternative);
+  }
+
+  private long recordWeight(int arc, long weight, long alternative) {
     slotByArc.put(arc, weights.size());
-    weights.add(bestWeight);
-    bestAlternatives.add(bestAlternative);
-    return bestWeight;
+    weights.add(weight);
+    bestAlternatives.add(alternative);
+    return weight;
   }
 
   /** Writes the links of a computed arc to {@code links} and returns the offset after them. */

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -173,7 +174,9 @@ final class GraphContraction {
         arcTargets.toIntArray(),
         lowerBounds.toLongArray(),
         alternativeOffsets,
-        groupAlternatives(alternativeOffsets));
+        groupAlternatives(alternativeOffsets),
+        new BitSet(),
+        new int[0]);
   }
 
   /** Returns the alternatives sorted by edge and lower bound, and fills {@code offsets}. */

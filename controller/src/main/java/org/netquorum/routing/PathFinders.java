@@ -1,7 +1,5 @@
 package org.netquorum.routing;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 
 /** Creates path finders. All of them return paths of the same, minimum delay. */
@@ -17,37 +15,15 @@ public final class PathFinders {
 
   /** Builds the index on the calling thread, which must not be a state thread. */
   public static PathFinder create(Inventory inventory) {
-    SearchGraph graph =
-        GraphContraction.buildGraph(inventory, Options.INDEXED.maxContractedDegree());
-    // Where most switches resist contraction, as in a random graph, its edges only add work.
-    return graph.countCoreSwitches() > inventory.getSwitchCount() / 2
-        ? create(inventory, Options.LANDMARKS_ONLY)
-        : create(graph, Options.INDEXED);
+    return RoutingIndex.build(inventory).createFinder(inventory);
   }
 
   static PathFinder create(Inventory inventory, Options options) {
-    return create(GraphContraction.buildGraph(inventory, options.maxContractedDegree()), options);
+    return RoutingIndex.build(inventory, options).createFinder(inventory);
   }
 
-  private static PathFinder create(SearchGraph graph, Options options) {
-    return new InventoryPathFinder(createSearchFactory(graph, options));
-  }
-
-  private static Supplier<BidirectionalSearch> createSearchFactory(
-      SearchGraph graph, Options options) {
-    Landmarks landmarks =
-        new Landmarks(
-            graph.inventory(), graph.countCoreSwitches() > 0 ? options.landmarkCount() : 0);
-    return () -> new BidirectionalSearch(graph, landmarks, options.optimisticRounds());
-  }
-
-  /** Returns at once a slower finder, for use until {@link #create} has finished. */
+  /** Returns at once a slower finder. */
   public static PathFinder createUnindexed(Inventory inventory) {
-    Supplier<Supplier<BidirectionalSearch>> searchFactory =
-        Suppliers.memoize(() ->
-            createSearchFactory(
-                GraphContraction.buildGraph(inventory, Options.UNINDEXED.maxContractedDegree()),
-                Options.UNINDEXED));
-    return new InventoryPathFinder(() -> searchFactory.get().get());
+    return RoutingIndex.EMPTY.createFinder(inventory);
   }
 }

@@ -1,6 +1,7 @@
 package org.netquorum.routing;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import org.netquorum.inventory.Inventory;
 
 /**
@@ -21,6 +22,9 @@ import org.netquorum.inventory.Inventory;
  * @param alternativeOffsets by edge: its range in {@code alternatives}, in ascending lower bound
  * @param alternatives in the direction of arc {@code 2e}: two arcs, or a directed link and {@link
  *     #NO_ARC}, packed by {@link #packAlternative}
+ * @param obsoleteLinks by link index: the links whose alternatives no longer apply
+ * @param addedLinks the link index of each edge beyond those of {@code lowerBounds}, which {@link
+ *     GraphUpdate} adds
  */
 record SearchGraph(
     Inventory inventory,
@@ -32,13 +36,21 @@ record SearchGraph(
     int[] arcTargets,
     long[] lowerBounds,
     int[] alternativeOffsets,
-    long[] alternatives) {
+    long[] alternatives,
+    BitSet obsoleteLinks,
+    int[] addedLinks) {
   static final int NO_ARC = -1;
   static final int ROOT = -1;
   static final int CORE = -2;
 
   boolean isInCore(int node) {
     return parents[node] == CORE;
+  }
+
+  /** Returns the directed link of an added arc, or {@link #NO_ARC} for one with alternatives. */
+  int findAddedLink(int arc) {
+    int position = (arc >> 1) - lowerBounds.length;
+    return position < 0 ? NO_ARC : 2 * addedLinks[position] + (arc & 1);
   }
 
   long countCoreSwitches() {

@@ -36,9 +36,16 @@ class PathFinderPropertyTest {
   @Property(tries = 1500, shrinking = ShrinkingMode.OFF)
   void resultsEqualTheOracle(@ForAll long seed) {
     Random random = new Random(seed);
-    Inventory inventory = TestNetworks.createRandomInventory(random);
+    Inventory earlier =
+        TestNetworks.changeRandomly(TestNetworks.createRandomInventory(random), random);
+    Inventory inventory = TestNetworks.changeRandomly(earlier, random);
     List<PathFinder> finders =
         List.of(
+            RoutingIndex.build(earlier).createFinder(inventory),
+            RoutingIndex.build(earlier, new PathFinders.Options(random.nextInt(5), 4, 2))
+                .createFinder(inventory),
+            RoutingIndex.build(TestNetworks.changeRandomly(inventory, random))
+                .createFinder(inventory),
             PathFinders.create(inventory),
             PathFinders.createUnindexed(inventory),
             PathFinders.create(
@@ -170,6 +177,7 @@ class PathFinderPropertyTest {
     Set<Integer> visited = new HashSet<>(Set.of(node));
     for (int link : links) {
       assertEquals(node, inventory.getSource(link));
+      assertFalse(inventory.isLinkRemoved(link), "link " + link + " is removed");
       assertTrue(usable.test(link), "link " + link + " is unusable");
       node = inventory.getTarget(link);
       assertTrue(visited.add(node), "switch " + node + " is visited twice");
@@ -197,7 +205,7 @@ class PathFinderPropertyTest {
     var graph = new DirectedWeightedPseudograph<Integer, Integer>(null, null);
     IntStream.range(0, inventory.getSwitchCount()).forEach(graph::addVertex);
     for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      if (usable.test(link)) {
+      if (usable.test(link) && !inventory.isLinkRemoved(link)) {
         graph.addEdge(inventory.getSource(link), inventory.getTarget(link), link);
         graph.setEdgeWeight(link, inventory.getDelayMicros(link));
       }

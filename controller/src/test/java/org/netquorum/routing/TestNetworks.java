@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.netquorum.inventory.GraphEditor;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
@@ -52,6 +53,31 @@ final class TestNetworks {
       endpoints[link + 1] = (endpoints[link] + random.nextInt(1, maxStride + 1)) % switchCount;
     }
     return createInventory(switchCount, endpoints, random.ints(linkCount, 0, delayBound).toArray());
+  }
+
+  /** Adds switches and links, removes and restores links, and changes delays, each at random. */
+  static Inventory changeRandomly(Inventory base, Random random) {
+    int baseLinkCount = base.getDirectedLinkCount() / 2;
+    int switchCount = base.getSwitchCount() + Math.max(0, random.nextInt(-4, 3));
+    int linkCount = baseLinkCount + Math.max(0, random.nextInt(-3, 4));
+    GraphEditor editor = base.editGraph(switchCount, linkCount);
+    for (int index = base.getSwitchCount(); index < switchCount; index++) {
+      editor.putSwitch(index, new Inventory.Switch("s" + index, index + 1, "region"));
+    }
+    for (int index = baseLinkCount; index < linkCount; index++) {
+      editor.setLinkEnd(2 * index, random.nextInt(switchCount), 2 * index + 1);
+      editor.setLinkEnd(2 * index + 1, random.nextInt(switchCount), 2 * index + 2);
+      editor.putLink(index, 0, random.nextInt(3));
+    }
+    for (int count = Math.min(baseLinkCount, random.nextInt(6)); count > 0; count--) {
+      int index = random.nextInt(baseLinkCount);
+      switch (random.nextInt(4)) {
+        case 0 -> editor.putLink(index, 0, random.nextInt(1000));
+        case 1 -> editor.putLink(index, 1, base.getDelayMicros(2 * index));
+        default -> editor.removeLink(index);
+      }
+    }
+    return editor.buildInventory(base.getRevision() + 1);
   }
 
   static LinkStateTable createRandomStates(Inventory inventory, Random random) {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -78,29 +78,29 @@ public final class RestorationSimulator {
     log.getWriter().addInventoryChunk(/* originId= */ 0, lastChunk, /* accepted= */ true);
     log.endDecision();
     Inventory changed = state.getInventory();
-    return findRecordsOnLinks(link ->
-            link < base.getDirectedLinkCount()
-                && (changed.isLinkRemoved(link)
-                    ? !base.isLinkRemoved(link)
-                    : changed.getDelayMicros(link) > base.getDelayMicros(link)))
+    return findRecordsOnLinks(
+            changed
+                .findLinksAffectingPaths(base)
+                .filter(link ->
+                    changed.isLinkRemoved(link)
+                        ? !base.isLinkRemoved(link)
+                        : changed.getDelayMicros(link) > base.getDelayMicros(link)))
         .stream()
         .filter(record -> !pathRules.isValidPath(record.paths().getLast().links(), record.demand()))
         .toList();
   }
 
-  /** Returns the reservations whose current path has such a directed link, in slot order. */
-  public List<ReservationRecord> findRecordsOnLinks(IntPredicate isSelected) {
+  /** Returns the reservations whose current path has one of the directed links, in slot order. */
+  public List<ReservationRecord> findRecordsOnLinks(IntStream directedLinks) {
+    BitSet links = new BitSet();
     BitSet slots = new BitSet();
-    for (int link = 0; link < state.getInventory().getDirectedLinkCount(); link++) {
-      if (isSelected.test(link)) {
-        state.getIndex().forEachOnLink(link, slots::set);
-      }
-    }
+    directedLinks.forEach(links::set);
+    links.stream().forEach(link -> state.getIndex().forEachOnLink(link, slots::set));
     return slots.stream()
         .mapToObj(slot -> Objects.requireNonNull(state.getRecord(slot)))
         .filter(record -> {
           PathVersion path = record.getCurrentPath();
-          return path != null && Arrays.stream(path.links()).anyMatch(isSelected);
+          return path != null && Arrays.stream(path.links()).anyMatch(links::get);
         })
         .toList();
   }

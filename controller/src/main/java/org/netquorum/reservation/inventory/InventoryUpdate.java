@@ -81,8 +81,8 @@ public record InventoryUpdate(Inventory base, Inventory inventory, ChangeImpact 
   }
 
   private void addGraphChanges(LoadTopologyResponse.Builder response) {
-    for (int index = 0; index < base.getSwitchCount(); index++) {
-      if (!base.isSwitchRemoved(index)) {
+    for (int index : inventory.findChangedSwitches(base).stream().toArray()) {
+      if (index < base.getSwitchCount() && !base.isSwitchRemoved(index)) {
         Inventory.Switch previous = base.getSwitch(index);
         addIfChanged(
             response,
@@ -93,8 +93,8 @@ public record InventoryUpdate(Inventory base, Inventory inventory, ChangeImpact 
             inventory.getSwitch(index).region());
       }
     }
-    for (int link = 0; link < base.getDirectedLinkCount(); link += 2) {
-      if (!base.isLinkRemoved(link)) {
+    for (int link : inventory.findChangedLinks(base).stream().map(index -> 2 * index).toArray()) {
+      if (link < base.getDirectedLinkCount() && !base.isLinkRemoved(link)) {
         String id = base.getSwitch(base.getSource(link)).id();
         int port = base.getSourcePort(link);
         addIfChanged(

@@ -155,16 +155,13 @@ public final class FailureScanner implements ReservationTable.Listener {
   public void onInventoryChanged(Inventory inventory) {
     Inventory previous = polledInventory;
     polledInventory = inventory;
-    if (inventory.sharesGraph(previous)) {
-      return;
-    }
-    int linkCount = Math.min(previous.getDirectedLinkCount(), inventory.getDirectedLinkCount());
-    for (int link = 0; link < linkCount; link += 2) {
-      if (inventory.getDelayMicros(link) > previous.getDelayMicros(link)
-          || (inventory.isLinkRemoved(link) && !previous.isLinkRemoved(link))) {
-        addCandidates(link);
-      }
-    }
+    inventory
+        .findLinksAffectingPaths(previous)
+        .filter(link -> link % 2 == 0)
+        .filter(link ->
+            inventory.getDelayMicros(link) > previous.getDelayMicros(link)
+                || (inventory.isLinkRemoved(link) && !previous.isLinkRemoved(link)))
+        .forEach(this::addCandidates);
   }
 
   @Override

@@ -2,12 +2,10 @@ package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.GraphEditor;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.wire.InventoryChange;
 
@@ -118,6 +116,7 @@ public final class InventoryChanges {
         && change.getDelaysMicrosCount() == listedLinkCount
         && areDense(change.getSwitchIndexesList(), base.getSwitchCount())
         && areDense(change.getLinkIndexesList(), base.getDirectedLinkCount() / 2)
+        && keepsIdentities(base, change)
         && areInRange(change.getLinkSwitchesList(), countSwitches(base, change))
         && areInRange(change.getRemovedSwitchesList(), countSwitches(base, change))
         && areInRange(change.getRemovedLinksList(), countLinks(base, change))
@@ -125,6 +124,27 @@ public final class InventoryChanges {
         && areInRange(change.getDelaysMicrosList(), Integer.MAX_VALUE)
         && InventoryAttributeCodec.isValid(
             change, countSwitches(base, change), countLinks(base, change));
+  }
+
+  /** Returns whether each known switch keeps its id and dpid, and each known link its ends. */
+  private static boolean keepsIdentities(Inventory base, InventoryChange change) {
+    for (int position = 0; position < change.getSwitchIndexesCount(); position++) {
+      int index = change.getSwitchIndexes(position);
+      if (index < base.getSwitchCount()
+          && (base.getSwitch(index).dpid() != change.getDpids(position)
+              || !base.getSwitch(index).id().equals(change.getSwitchIds(position)))) {
+        return false;
+      }
+    }
+    for (int position = 0; position < change.getLinkSwitchesCount(); position++) {
+      int link = 2 * change.getLinkIndexes(position / 2) + position % 2;
+      if (link < base.getDirectedLinkCount()
+          && (base.getSource(link) != change.getLinkSwitches(position)
+              || base.getSourcePort(link) != change.getLinkPorts(position))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether the {@code indexes} from {@code baseCount} are consecutive. */
@@ -177,60 +197,28 @@ public final class InventoryChanges {
   }
 
   private static Inventory buildGraph(Inventory base, InventoryChange change, long revision) {
-    List<Inventory.Switch> switches =
-        new ArrayList<>(base.getSwitchCount() + change.getSwitchIndexesCount());
-    for (int index = 0; index < base.getSwitchCount(); index++) {
-      switches.add(base.getSwitch(index));
-    }
+    GraphEditor editor = base.editGraph(countSwitches(base, change), countLinks(base, change));
     for (int position = 0; position < change.getSwitchIndexesCount(); position++) {
-      Inventory.Switch value =
+      editor.putSwitch(
+          change.getSwitchIndexes(position),
           new Inventory.Switch(
               change.getSwitchIds(position),
               change.getDpids(position),
-              change.getRegions(position).intern());
-      if (change.getSwitchIndexes(position) < base.getSwitchCount()) {
-        switches.set(change.getSwitchIndexes(position), value);
-      } else {
-        switches.add(value);
-      }
-    }
-    int linkCount = countLinks(base, change);
-    int[] sources = new int[2 * linkCount];
-    int[] ports = new int[2 * linkCount];
-    long[] capacitiesMbps = new long[linkCount];
-    int[] delaysMicros = new int[linkCount];
-    for (int link = 0; link < base.getDirectedLinkCount(); link++) {
-      sources[link] = base.getSource(link);
-      ports[link] = base.getSourcePort(link);
-      capacitiesMbps[link / 2] = base.getCapacityMbps(link);
-      delaysMicros[link / 2] = base.getDelayMicros(link);
+              change.getRegions(position).intern()));
     }
     for (int position = 0; position < change.getLinkIndexesCount(); position++) {
       int index = change.getLinkIndexes(position);
       for (int end = 0; end < 2; end++) {
-        sources[2 * index + end] = change.getLinkSwitches(2 * position + end);
-        ports[2 * index + end] = change.getLinkPorts(2 * position + end);
+        editor.setLinkEnd(
+            2 * index + end,
+            change.getLinkSwitches(2 * position + end),
+            change.getLinkPorts(2 * position + end));
       }
-      capacitiesMbps[index] = change.getCapacitiesMbps(position);
-      delaysMicros[index] = change.getDelaysMicros(position);
+      editor.putLink(index, change.getCapacitiesMbps(position), change.getDelaysMicros(position));
     }
-    return new Inventory(
-        revision,
-        switches,
-        sources,
-        ports,
-        capacitiesMbps,
-        delaysMicros,
-        computeRemoved(
-            base.getSwitchCount(),
-            base::isSwitchRemoved,
-            change.getSwitchIndexesList(),
-            change.getRemovedSwitchesList()),
-        computeRemoved(
-            base.getDirectedLinkCount() / 2,
-            index -> base.isLinkRemoved(2 * index),
-            change.getLinkIndexesList(),
-            change.getRemovedLinksList()));
+    change.getRemovedSwitchesList().forEach(editor::removeSwitch);
+    change.getRemovedLinksList().forEach(editor::removeLink);
+    return editor.buildInventory(revision);
   }
 
   /**
@@ -239,14 +227,5 @@ public final class InventoryChanges {
   static boolean isLinkAdded(Inventory base, Inventory target, int link) {
     return !target.isLinkRemoved(link)
         && (link >= base.getDirectedLinkCount() || base.isLinkRemoved(link));
-  }
-
-  private static BitSet computeRemoved(
-      int baseCount, IntPredicate wasRemoved, List<Integer> listed, List<Integer> removed) {
-    BitSet indexes = new BitSet();
-    IntStream.range(0, baseCount).filter(wasRemoved).forEach(indexes::set);
-    listed.forEach(indexes::clear);
-    removed.forEach(indexes::set);
-    return indexes;
   }
 }

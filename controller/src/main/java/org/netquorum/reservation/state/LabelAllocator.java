@@ -79,6 +79,9 @@ final class LabelAllocator {
   }
 
   void setScopeCount(int scopeCount) {
+    if (scopeCount == cursors.length) {
+      return;
+    }
     int previousCount = Math.min(cursors.length, scopeCount);
     cursors = Arrays.copyOf(cursors, scopeCount);
     Arrays.fill(cursors, previousCount, scopeCount, initialCursor);

@@ -1,6 +1,8 @@
 package org.netquorum.reservation.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -52,20 +54,29 @@ public final class LinkBookings {
     accessPorts = previous == null ? new AccessPortBookings() : previous.accessPorts;
     priorities = previous == null ? new PriorityBookings() : previous.priorities;
     tables = new TableBookings(inventory, previous == null ? null : previous.tables);
-    if (previous != null && inventory.sharesGraph(previous.inventory)) {
-      values = previous.values;
-      return;
-    }
-    values = new int[STRIDE * inventory.getDirectedLinkCount()];
-    for (int link = 0; link < inventory.getDirectedLinkCount(); link++) {
-      values[STRIDE * link + FREE_MBPS] = (int) inventory.getCapacityMbps(link);
-      if (previous != null && link < previous.inventory.getDirectedLinkCount()) {
-        values[STRIDE * link + FREE_MBPS] -= (int) previous.getBookedMbps(link);
-        values[STRIDE * link + RESERVED_MBPS] = (int) previous.getReservedMbps(link);
-        values[STRIDE * link + HELD_MBPS] = (int) previous.getHeldMbps(link);
-        values[STRIDE * link + LABELS_IN_USE] = previous.values[STRIDE * link + LABELS_IN_USE];
+    values =
+        previous == null
+            ? adjustCapacities(new int[0], Inventory.EMPTY, inventory)
+            : adjustCapacities(previous.values, previous.inventory, inventory);
+  }
+
+  /** Returns {@code values} itself if both versions have the same links and capacities. */
+  @SuppressWarnings("ReferenceEquality") // An array is shared until it is copied.
+  private static int[] adjustCapacities(int[] values, Inventory base, Inventory inventory) {
+    int length = STRIDE * inventory.getDirectedLinkCount();
+    int[] adjusted = length == values.length ? values : Arrays.copyOf(values, length);
+    BitSet changed = inventory.findChangedLinks(base);
+    for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
+      int link = 2 * index;
+      long baseMbps = link < base.getDirectedLinkCount() ? base.getCapacityMbps(link) : 0;
+      int addedMbps = (int) (inventory.getCapacityMbps(link) - baseMbps);
+      if (addedMbps != 0) {
+        adjusted = adjusted == values ? values.clone() : adjusted;
+        adjusted[STRIDE * link + FREE_MBPS] += addedMbps;
+        adjusted[STRIDE * (link + 1) + FREE_MBPS] += addedMbps;
       }
     }
+    return adjusted;
   }
 
   private LinkBookings(LinkBookings original) {

@@ -114,7 +114,7 @@ final class RecordStore {
     bindingLabels.setScopeCount(replacement.getInventory().getSwitchCount());
     boolean changesGraph = !replacement.getInventory().sharesGraph(bookings.getInventory());
     bookings = replacement;
-    if (changesGraph) {
+    if (changesGraph && !lostLabels.isEmpty()) {
       // A new switch inherits the lost labels of its id.
       IntStream.range(0, replacement.getInventory().getSwitchCount())
           .forEach(this::endBlockedCycle);

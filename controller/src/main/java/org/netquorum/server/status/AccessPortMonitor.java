@@ -67,14 +67,12 @@ final class AccessPortMonitor implements ReservationTable.Listener {
 
   @Override
   public void onInventoryChanged(Inventory next) {
-    if (!next.sharesGraph(inventory)) {
-      for (int link = 0; link < next.getDirectedLinkCount(); link++) {
-        if (link >= inventory.getDirectedLinkCount()
-            || next.isLinkRemoved(link) != inventory.isLinkRemoved(link)) {
-          markSwitchChanged(next.getSource(link));
-        }
-      }
-    }
+    next.findChangedLinks(inventory).stream()
+        .takeWhile(index -> 2 * index < next.getDirectedLinkCount())
+        .forEach(index -> {
+          markSwitchChanged(next.getSource(2 * index));
+          markSwitchChanged(next.getTarget(2 * index));
+        });
     inventory = next;
   }
 

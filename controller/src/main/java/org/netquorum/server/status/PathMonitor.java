@@ -36,15 +36,8 @@ final class PathMonitor implements ReservationTable.Listener {
 
   @Override
   public void onInventoryChanged(Inventory next) {
-    if (!next.sharesGraph(inventory)) {
-      int linkCount = Math.min(inventory.getDirectedLinkCount(), next.getDirectedLinkCount());
-      for (int link = 0; link < linkCount; link++) {
-        if (next.getDelayMicros(link) != inventory.getDelayMicros(link)
-            || next.isLinkRemoved(link) != inventory.isLinkRemoved(link)) {
-          reservations.getIndex().forEachOnLink(link, changedSlots::set);
-        }
-      }
-    }
+    next.findLinksAffectingPaths(inventory)
+        .forEach(link -> reservations.getIndex().forEachOnLink(link, changedSlots::set));
     inventory = next;
   }
 

@@ -71,7 +71,8 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
           @Override
           public void onInventoryChanged(Inventory inventory) {
             // The stream has no event for a switch that is removed, or returns with its owner.
-            if (IntStream.range(0, inventory.getSwitchCount())
+            if (inventory.findChangedSwitches(previous).stream()
+                .takeWhile(index -> index < inventory.getSwitchCount())
                 .anyMatch(index ->
                     index < previous.getSwitchCount()
                         ? previous.isSwitchRemoved(index) != inventory.isSwitchRemoved(index)

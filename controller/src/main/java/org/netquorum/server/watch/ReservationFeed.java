@@ -111,12 +111,10 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   /** Adds the reservations on links whose delay changed, since their delay_us changes with it. */
   private void addDelayChanges(Inventory before, Inventory after) {
     BitSet slots = new BitSet();
-    int linkCount = Math.min(before.getDirectedLinkCount(), after.getDirectedLinkCount());
-    for (int link = 0; link < linkCount; link++) {
-      if (before.getDelayMicros(link) != after.getDelayMicros(link)) {
-        table.getIndex().forEachOnLink(link, slots::set);
-      }
-    }
+    after
+        .findLinksAffectingPaths(before)
+        .filter(link -> before.getDelayMicros(link) != after.getDelayMicros(link))
+        .forEach(link -> table.getIndex().forEachOnLink(link, slots::set));
 
     // A released record is omitted, since its id may name a newer reservation.
     List<ReservationRecord> records =

@@ -63,6 +63,7 @@ public final class RuleFeed implements ReservationTable.Listener {
   /** By switch index: the id of its owner at the last update, or 0. */
   private final IntArrayList ownerIds = new IntArrayList();
 
+  private Inventory lastInventory = Inventory.EMPTY;
   private @Nullable Takeover takeover;
 
   /** The acquired switches that wait for the next scan of the records. */
@@ -110,17 +111,27 @@ public final class RuleFeed implements ReservationTable.Listener {
     for (int switchIndex : epochs.keySet().toIntArray()) {
       acquire(switchIndex, epochs.get(switchIndex));
     }
+    lastInventory = Inventory.EMPTY;
     onInventoryChanged(reservations.getInventory());
   }
 
   @Override
   public void onInventoryChanged(Inventory inventory) {
-    owned.switches.stream().forEach(switchIndex -> owned.setSelected(inventory, switchIndex, true));
+    BitSet changedSwitches = inventory.findChangedSwitches(lastInventory);
+    BitSet affectedSwitches = (BitSet) changedSwitches.clone();
+    inventory.findChangedLinks(lastInventory).stream()
+        .takeWhile(index -> 2 * index < inventory.getDirectedLinkCount())
+        .forEach(index -> {
+          affectedSwitches.set(inventory.getSource(2 * index));
+          affectedSwitches.set(inventory.getTarget(2 * index));
+        });
+    lastInventory = inventory;
+    affectedSwitches.stream()
+        .filter(owned.switches::get)
+        .forEach(switchIndex -> owned.setSelected(inventory, switchIndex, true));
     toSwitchThread.execute(inventoryListener);
-    for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
-      updateOwnership(switchIndex);
-    }
-    owned.switches.stream().forEach(removedLinks::updateSwitch);
+    changedSwitches.stream().forEach(this::updateOwnership);
+    affectedSwitches.stream().filter(owned.switches::get).forEach(removedLinks::updateSwitch);
   }
 
   private void updateOwnership(int switchIndex) {

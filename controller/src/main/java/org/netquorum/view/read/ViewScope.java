@@ -60,7 +60,7 @@ public record ViewScope(
   /** Returns whether a switch in or next to the scope of {@code request} has been removed. */
   static boolean hasLostSwitch(ViewRequest request, Inventory earlier, Inventory later) {
     return earlier.getGraphRevision() != later.getGraphRevision()
-        && IntStream.range(0, later.getSwitchCount())
+        && later.findChangedSwitches(earlier).stream()
             .filter(later::isSwitchRemoved)
             .filter(index -> index >= earlier.getSwitchCount() || !earlier.isSwitchRemoved(index))
             .flatMap(index ->

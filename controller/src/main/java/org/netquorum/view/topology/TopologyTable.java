@@ -333,6 +333,9 @@ public final class TopologyTable implements LinkStateTable {
   public void setInventory(Inventory grown) {
     int previousCount = ends.length;
     inventory = grown;
+    if (grown.getDirectedLinkCount() == previousCount) {
+      return;
+    }
     int[] grownEnds = padWithStale(ends, grown.getDirectedLinkCount());
     ends = grownEnds;
     BitSet affectedSwitches = new BitSet();
