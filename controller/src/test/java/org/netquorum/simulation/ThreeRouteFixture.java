@@ -72,6 +72,10 @@ abstract class ThreeRouteFixture {
     startCluster(/* seed= */ 1, /* delayOfYMicros= */ 2000);
   }
 
+  SimulatedSwitch getSwitch(String id) {
+    return deployment.getDataPlane().getSwitch(deployment.getDataPlane().getSwitchIndex(id));
+  }
+
   void recordLosses() {
     DataPlane dataPlane = deployment.getDataPlane();
     for (Reservation reservation : watched) {
