@@ -2,6 +2,7 @@ package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ReleaseRequest;
@@ -231,6 +234,27 @@ class PortGateTest {
     neighbor.dialControllers();
     deployment.getEvents().runFor(5000);
     assertFalse(neighbor.getTables().listRules().isEmpty());
+  }
+
+  /** MINOR-180. The path from c needs the shared rule that the packets of a would match. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedNeighborThatRefusesItsGatePassesNoPacketOfTheLink(boolean acceptsGateLater) {
+    isolateIngress();
+    SimulatedSwitch neighbor = getSwitch("m");
+    neighbor.setRefusedRules(rule -> GateRules.isGateKey(rule.getKey()));
+    neighbor.closeConnections();
+    neighbor.getTables().clear();
+    neighbor.dialControllers();
+    deployment.getEvents().runFor(5000);
+    assertFalse(neighbor.getTables().listRules().isEmpty());
+    assertNotEquals(PacketTrace.Result.DELIVERED, dataPlane.tracePacket(fromA).result());
+    if (acceptsGateLater) {
+      neighbor.setRefusedRules(_ -> false);
+      deployment.runUntil(TIMEOUT_MILLIS, "the gate is written", () -> findGateRule() != null);
+    }
+    connectSwitch(getSwitch("a"));
+    assertRestored();
   }
 
   @Test

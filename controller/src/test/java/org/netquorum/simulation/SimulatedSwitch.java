@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.netquorum.api.Node;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
@@ -62,7 +63,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   private boolean powered = true;
   private boolean paused;
   private boolean busy;
-  private boolean tableFull;
+  private Predicate<FlowRule> isRefusedAsFull = _ -> false;
   private boolean hasRefusedAsFull;
   private long watchedRoundEndMicros = Long.MAX_VALUE;
 
@@ -134,7 +135,12 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   }
 
   public void setTableFull(boolean isFull) {
-    tableFull = isFull;
+    setRefusedRules(_ -> isFull);
+  }
+
+  /** Answers the addition of each matching rule as a full table does. */
+  public void setRefusedRules(Predicate<FlowRule> isRefused) {
+    isRefusedAsFull = isRefused;
   }
 
   /** Makes each command take {@code factor} times as long as on a healthy switch. */
@@ -375,7 +381,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
       ErrorReply error =
           role == Role.SLAVE
               ? IS_SLAVE
-              : tableFull && command instanceof AddRule
+              : command instanceof AddRule(FlowRule added) && isRefusedAsFull.test(added)
                   ? TABLE_FULL
                   : (ErrorReply) tables.executeMessage(command).stream().findFirst().orElse(null);
       if (error == null) {

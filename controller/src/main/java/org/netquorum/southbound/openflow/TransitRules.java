@@ -118,13 +118,13 @@ public final class TransitRules {
             ? List.of(goToPopTable)
             : List.of(new Instruction.ApplyActions(detachment), goToPopTable);
     for (int port : linkPorts) {
-      rules.add(
-          Pipeline.createOwnRule(
-              new FlowKey(0, Pipeline.SEGMENT_ENTRY_PRIORITY, STACK_MATCH.withInPort(port)),
-              0,
-              entry));
+      rules.add(Pipeline.createOwnRule(getSegmentEntryKey(port), 0, entry));
     }
     return rules;
+  }
+
+  public static FlowKey getSegmentEntryKey(int inPort) {
+    return new FlowKey(0, Pipeline.SEGMENT_ENTRY_PRIORITY, STACK_MATCH.withInPort(inPort));
   }
 
   /** Returns whether {@code rule} is one of {@link #createStaticRules}. */

@@ -67,6 +67,9 @@ class FixedEntry extends RuleEntry {
   DesiredState update() {
     if (installedRule != null && installedRule.equals(desired.rule())) {
       table.getStaticRules().onEntryConverged(this);
+      if (GateRules.isGateKey(key)) {
+        table.getStaticRules().onGateInstalled();
+      }
     }
     return isRetained() ? DesiredState.of(installedRule) : desired;
   }

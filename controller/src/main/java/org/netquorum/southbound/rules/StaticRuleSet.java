@@ -5,8 +5,11 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.GateRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TransitRules;
 
@@ -27,12 +30,37 @@ final class StaticRuleSet {
   /** The entries that keep an earlier MPLS drop rule until the switch holds the desired one. */
   private final Set<FixedEntry> retainedEntries = new LinkedHashSet<>(0);
 
+  /** The last argument of {@link #setRules}, while it has a gate that the switch lacks. */
+  private @Nullable List<FlowRule> rulesAwaitingGate;
+
   StaticRuleSet(RuleTable table) {
     this.table = table;
   }
 
-  /** Returns the entries whose desired state has changed. */
+  /**
+   * Returns the entries whose desired state has changed. A port has no segment entry while the
+   * switch lacks its gate, so a refused gate lets no packet reach the shared rules.
+   */
   List<FixedEntry> setRules(List<FlowRule> rules) {
+    Set<FlowKey> blockedKeys =
+        rules.stream()
+            .filter(rule -> GateRules.isGateKey(rule.getKey()) && !table.isInstalled(rule))
+            .map(gate -> TransitRules.getSegmentEntryKey(gate.match().inPort()))
+            .collect(Collectors.toSet());
+    rulesAwaitingGate = blockedKeys.isEmpty() ? null : rules;
+    return setDesiredRules(
+        blockedKeys.isEmpty()
+            ? rules
+            : rules.stream().filter(rule -> !blockedKeys.contains(rule.getKey())).toList());
+  }
+
+  void onGateInstalled() {
+    if (rulesAwaitingGate != null) {
+      setRules(rulesAwaitingGate).forEach(table::enqueue);
+    }
+  }
+
+  private List<FixedEntry> setDesiredRules(List<FlowRule> rules) {
     Set<FixedEntry> obsolete = new LinkedHashSet<>(entries);
     List<FixedEntry> changed = new ArrayList<>();
     entries = rules.stream().map(rule -> table.getFixedEntry(rule.getKey())).toList();
