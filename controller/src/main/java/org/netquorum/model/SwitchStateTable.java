@@ -2,6 +2,7 @@ package org.netquorum.model;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+import org.netquorum.inventory.Inventory;
 
 /**
  * What the owners report about each switch of the cluster, in the local view. Callable from any
@@ -12,6 +13,17 @@ public interface SwitchStateTable {
 
   /** Returns the state that this switch reports, regardless of the other end of a link. */
   PortState getPortState(int switchIndex, int port);
+
+  /**
+   * Returns whether either end reports its port of the link as down or absent. Unlike the link's
+   * state, this also holds for a removed link.
+   */
+  default boolean hasLostCarrier(Inventory inventory, int directedLink) {
+    return getPortState(inventory.getSource(directedLink), inventory.getSourcePort(directedLink))
+            .isFailed()
+        || getPortState(inventory.getTarget(directedLink), inventory.getTargetPort(directedLink))
+            .isFailed();
+  }
 
   /** Returns the last reported speed, or 0 if there is none. */
   int getPortSpeedMbps(int switchIndex, int port);

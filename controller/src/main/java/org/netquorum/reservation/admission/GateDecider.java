@@ -1,14 +1,20 @@
 package org.netquorum.reservation.admission;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.PortGates;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.GateCodec;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.StoredGates;
@@ -18,8 +24,10 @@ final class GateDecider {
   private final DecisionLog log;
   private final ReplicaState state;
   private final PathSearch pathSearch;
+  private final SwitchStateTable switchStates;
 
-  GateDecider(DecisionLog log, PathSearch pathSearch) {
+  GateDecider(DecisionLog log, PathSearch pathSearch, SwitchStateTable switchStates) {
+    this.switchStates = switchStates;
     this.log = log;
     this.pathSearch = pathSearch;
     state = log.getState();
@@ -69,6 +77,7 @@ final class GateDecider {
       return;
     }
     PortGates gates = state.getGates();
+    Set<Integer> unclosedLinks = new TreeSet<>();
     state
         .getIndex()
         .forEachOnLink(
@@ -81,10 +90,26 @@ final class GateDecider {
                 if (record.getRetiredFirstLink(path) == firstLink) {
                   int link = gates.findUnclosedLink(inventory, record, path);
                   if (link >= 0) {
-                    statesByLink.put(link, Gate.State.CLOSING);
+                    unclosedLinks.add(link);
                   }
                 }
               }
             });
+    unclosedLinks.removeIf(this::mayCarryActiveReservation);
+    unclosedLinks.forEach(link -> statesByLink.put(link, Gate.State.CLOSING));
+  }
+
+  /** A gate stops all paths of its link, and a removed link forwards until it is unplugged. */
+  private boolean mayCarryActiveReservation(int link) {
+    Inventory inventory = state.getInventory();
+    if (!inventory.isLinkRemoved(link) || switchStates.hasLostCarrier(inventory, link)) {
+      return false;
+    }
+    IntList slots = new IntArrayList();
+    state.getIndex().forEachOnLink(link, slots::add);
+    return slots
+        .intStream()
+        .anyMatch(
+            slot -> Objects.requireNonNull(state.viewRecord(slot)).getPhase() == Phase.ACTIVE);
   }
 }

@@ -49,7 +49,7 @@ final class ProposalDecider {
             new RequestMemoryRules(log, scheduler, tokenCount),
             routing.switchStates());
     restorationRules = new RestorationRules(log, searches, preemptor, routing.pathSearch());
-    gateDecider = new GateDecider(log, routing.pathSearch());
+    gateDecider = new GateDecider(log, routing.pathSearch(), routing.switchStates());
     chunkRules =
         new InventoryChunkRules(
             log,

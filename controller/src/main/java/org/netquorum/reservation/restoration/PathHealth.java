@@ -28,6 +28,7 @@ import org.netquorum.reservation.wire.Route;
 public final class PathHealth {
   private final Supplier<LinkBookings> bookings;
   private final LinkStateTable linkStates;
+  private final SwitchStateTable switchStates;
   private final AvoidedSwitches avoidedSwitches;
 
   /**
@@ -41,6 +42,7 @@ public final class PathHealth {
       Supplier<LinkBookings> bookings, LinkStateTable linkStates, SwitchStateTable switchStates) {
     this.bookings = bookings;
     this.linkStates = linkStates;
+    this.switchStates = switchStates;
     avoidedSwitches = new AvoidedSwitches(switchStates);
   }
 
@@ -167,11 +169,19 @@ public final class PathHealth {
   }
 
   private boolean cannotDeliver(ReservationRecord record, PathVersion path) {
-    return findFailedLink(path, linkStates::getState) != RestorationAction.NO_LINK
+    return findLink(path, this::dropsPackets) != RestorationAction.NO_LINK
         || exceedsDelay(record, path)
         || incompletePaths.containsKey(new PathId(record.slot(), path.revision()))
         || (path.revision() > record.confirmedRevision()
             && bookings.get().crossesOverbookedSwitch(path.links()));
+  }
+
+  /** A removed link forwards until it is unplugged. */
+  private boolean dropsPackets(int link) {
+    Inventory inventory = getInventory();
+    return inventory.isLinkRemoved(link)
+        ? switchStates.hasLostCarrier(inventory, link)
+        : linkStates.getState(link) == LinkState.DOWN;
   }
 
   /** Exempts the destination, which no path can avoid. */
