@@ -1,6 +1,7 @@
 package org.netquorum.routing;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -11,12 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.Topology;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.inventory.LinkAttributes;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.topologyfile.Shape;
@@ -27,11 +30,13 @@ import org.netquorum.topologyfile.TopologyGenerator;
 /**
  * Times path search on one thread, in a network that Zipf-distributed reservations have filled.
  * Arguments: clos, rings, mesh or a topology file; a seed; then candidates, each as {@code
- * maxContractedDegree/landmarkCount/optimisticRounds}. Candidates must agree on every result.
+ * maxContractedDegree/landmarkCount/optimisticRounds}. Candidates must agree on every result. The
+ * candidate {@code pairs} times the search for disjoint pairs.
  */
 public final class PathSearchBenchmark implements LinkStateTable {
   private static final int RESERVATION_COUNT = 200_000;
   private static final int QUERY_COUNT = 20_000;
+  private static final int PAIR_QUERY_COUNT = 3000;
   private static final long MAX_NANOS_PER_RUN = 400_000_000L;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -102,6 +107,10 @@ public final class PathSearchBenchmark implements LinkStateTable {
     int busiestSwitch = fillNetwork(reference);
     List<Request> requests = Stream.generate(this::createRequest).limit(QUERY_COUNT).toList();
     for (String candidate : candidates) {
+      if (candidate.equals("pairs")) {
+        timePairs(PathFinders.create(inventory), requests);
+        continue;
+      }
       int[] values = Arrays.stream(candidate.split("/", 3)).mapToInt(Integer::parseInt).toArray();
       PathFinder finder = createFinder(new PathFinders.Options(values[0], values[1], values[2]));
       for (Failure failure : Failure.values()) {
@@ -124,6 +133,97 @@ public final class PathSearchBenchmark implements LinkStateTable {
         System.out.println();
       }
     }
+  }
+
+  /**
+   * The tight bounds are multiples of the shortest path's delay. The risk groups are those of
+   * {@link #addRiskGroups}.
+   */
+  private void timePairs(PathFinder finder, List<Request> requests) {
+    Arrays.fill(down, false);
+    timePairs("warm-up", finder, inventory, requests.stream().map(Request::query).toList());
+    for (Inventory searched : List.of(inventory, addRiskGroups())) {
+      for (double factor : new double[] {0, 1.5, 1.1}) {
+        List<PathQuery> queries = new ArrayList<>();
+        for (Request request : requests.subList(0, PAIR_QUERY_COUNT)) {
+          PathQuery query = request.query();
+          if (finder.findPath(query, this) instanceof PathResult.Found(int[] links)
+              && links.length > 0) {
+            queries.add(
+                factor == 0
+                    ? query
+                    : new PathQuery(
+                        query.source(),
+                        query.destination(),
+                        (long) (factor * inventory.getPathDelayMicros(links)),
+                        query.hasCapacity()));
+          }
+        }
+        timePairs(
+            "%s, bound %s"
+                .formatted(
+                    searched.getRevision() == 1 ? "no groups" : "groups",
+                    factor == 0 ? "60 ms" : factor),
+            finder,
+            searched,
+            queries);
+      }
+    }
+  }
+
+  private void timePairs(
+      String name, PathFinder finder, Inventory searched, List<PathQuery> queries) {
+    LongArrayList nanos = new LongArrayList();
+    int foundCount = 0;
+    int trapCount = 0;
+    int abortedCount = 0;
+    int maxSearchCount = 0;
+    long searchCount = 0;
+    for (PathQuery query : queries.subList(0, Math.min(queries.size(), PAIR_QUERY_COUNT))) {
+      var search = new PairSearch(finder, searched, query, this::getState);
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      long deadlineNanos = System.nanoTime() + MAX_NANOS_PER_RUN;
+      Optional<PathResult.FoundPair> pair =
+          SearchBudget.runWithinBudget(
+              () -> System.nanoTime() > deadlineNanos,
+              () -> Optional.ofNullable(search.findPair()));
+      nanos.add(THREADS.getCurrentThreadCpuTime() - startNanos);
+      abortedCount += pair == null ? 1 : 0;
+      foundCount += pair != null && pair.isPresent() ? 1 : 0;
+      trapCount += pair != null && pair.isPresent() && search.getSearchCount() > 2 ? 1 : 0;
+      searchCount += search.getSearchCount();
+      maxSearchCount = Math.max(maxSearchCount, search.getSearchCount());
+    }
+    nanos.sort(null);
+    System.out.printf(
+        "%-24s %d queries, %d pairs, %d behind a trap, %d aborted; searches mean %.1f, max %d; mean %d us, p99 %d us, max %d us%n",
+        name,
+        nanos.size(),
+        foundCount,
+        trapCount,
+        abortedCount,
+        (double) searchCount / nanos.size(),
+        maxSearchCount,
+        nanos.longStream().sum() / nanos.size() / 1000,
+        nanos.getLong(nanos.size() * 99 / 100) / 1000,
+        nanos.getLong(nanos.size() - 1) / 1000);
+  }
+
+  /**
+   * Puts each link into a duct that it shares with about two other links of one of its switches.
+   */
+  private Inventory addRiskGroups() {
+    Map<Integer, LinkAttributes> attributes = new HashMap<>();
+    for (int link = 0; link < inventory.getDirectedLinkCount(); link += 2) {
+      int end = inventory.getSource(link + random.nextInt(2));
+      int ductCount = Math.max(3, inventory.getOutgoingLinks(end).length / 6);
+      attributes.put(link / 2, new LinkAttributes(List.of(end + "/" + random.nextInt(ductCount))));
+    }
+    return inventory.withAttributes(
+        2,
+        2,
+        inventory.getSwitchAttributeTable(),
+        inventory.getLinkAttributeTable().withValues(attributes));
   }
 
   private PathFinder createFinder(PathFinders.Options candidate) {

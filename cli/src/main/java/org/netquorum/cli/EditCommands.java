@@ -3,10 +3,12 @@ package org.netquorum.cli;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Exclusions;
+import org.netquorum.api.Protection;
 import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.cli.ReservationCommands.InstallingCommand;
+import org.netquorum.cli.ReservationCommands.ProtectionType;
 import org.netquorum.cli.ReservationCommands.RevisionOption;
 import org.netquorum.client.NetquorumClient;
 import picocli.CommandLine.Command;
@@ -56,6 +58,9 @@ final class EditCommands {
     @Option(names = "--priority", paramLabel = "N", description = "The new priority, from 0 to 7.")
     private @Nullable Integer priority;
 
+    @Option(names = "--protection", paramLabel = "TYPE", description = "none or standby.")
+    private @Nullable ProtectionType protection;
+
     @Mixin private ExclusionOptions exclusions;
 
     @Option(
@@ -71,6 +76,8 @@ final class EditCommands {
       Optional.ofNullable(maxDelayMicros).ifPresent(request::setMaxDelayUs);
       Optional.ofNullable(description).ifPresent(request::setDescription);
       Optional.ofNullable(priority).ifPresent(request::setPriority);
+      Optional.ofNullable(protection)
+          .ifPresent(type -> request.setProtection(Protection.valueOf(type.name())));
       if (clearsExclusions) {
         request.setExclude(Exclusions.getDefaultInstance());
       }

@@ -2,6 +2,7 @@ package org.netquorum.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.GetReservationRequest;
@@ -10,6 +11,7 @@ import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
 import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
+import org.netquorum.api.Protection;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
@@ -39,6 +41,11 @@ final class ReservationCommands {
   enum PayloadType {
     IPV4,
     ETHERNET
+  }
+
+  enum ProtectionType {
+    NONE,
+    STANDBY
   }
 
   enum ListedState {
@@ -94,9 +101,14 @@ final class ReservationCommands {
     @Override
     void printResponse(Reservation reservation, PrintWriter output) {
       addReservation(createReservationTable(), reservation).print(output);
-      if (reservation.getPathCount() > 0) {
-        Table hops = new Table("SWITCH", "IN_PORT", "OUT_PORT");
-        for (Hop hop : reservation.getPathList()) {
+      printHops("SWITCH", reservation.getPathList(), output);
+      printHops("STANDBY_SWITCH", reservation.getStandbyPathList(), output);
+    }
+
+    private static void printHops(String header, List<Hop> path, PrintWriter output) {
+      if (!path.isEmpty()) {
+        Table hops = new Table(header, "IN_PORT", "OUT_PORT");
+        for (Hop hop : path) {
           hops.addRow(
               hop.getSwitch(), formatNumber(hop.getInPort()), formatNumber(hop.getOutPort()));
         }
@@ -240,6 +252,13 @@ final class ReservationCommands {
         description = "From 0, the highest, to 7. It may preempt lower ones. Default: 4.")
     private @Nullable Integer priority;
 
+    @Option(
+        names = "--protection",
+        paramLabel = "TYPE",
+        description =
+            "none (the default), or standby, which also books and installs a disjoint path.")
+    private ProtectionType protection = ProtectionType.NONE;
+
     @Override
     Reservation sendRequest(NetquorumClient client) {
       ReserveRequest.Builder request =
@@ -254,6 +273,7 @@ final class ReservationCommands {
               .setAllowOverlap(allowsOverlap)
               .setBidirectional(isBidirectional)
               .setDescription(description)
+              .setProtection(Protection.valueOf(protection.name()))
               .setWaitFor(waitOption.getState());
       Match match =
           Match.newBuilder()
@@ -388,6 +408,7 @@ final class ReservationCommands {
         "CHANGED_AT",
         "SERVICE",
         "PRIORITY",
+        "PROTECTION",
         "DESCRIPTION");
   }
 
@@ -407,7 +428,15 @@ final class ReservationCommands {
         reservation.getChangedAt(),
         formatService(reservation),
         reservation.hasPriority() ? reservation.getPriority() : "",
+        formatProtection(reservation),
         reservation.getDescription());
+  }
+
+  private static String formatProtection(Reservation reservation) {
+    if (reservation.getProtection() != Protection.STANDBY) {
+      return "";
+    }
+    return reservation.getStandbyPathCount() == 0 ? "UNPROTECTED" : "STANDBY";
   }
 
   private static String formatService(Reservation reservation) {

@@ -13,11 +13,12 @@ import org.netquorum.model.DemandOptions.Exclusions;
 public record DemandEdit(
     @Nullable Long maxDelayMicros,
     @Nullable Integer priority,
+    DemandOptions.@Nullable Protection protection,
     @Nullable Exclusions exclusions,
     @Nullable String description,
     boolean reroutes) {
-  public static final DemandEdit NONE = new DemandEdit(null, null, null, null, false);
-  public static final DemandEdit REROUTE = new DemandEdit(null, null, null, null, true);
+  public static final DemandEdit NONE = new DemandEdit(null, null, null, null, null, false);
+  public static final DemandEdit REROUTE = new DemandEdit(null, null, null, null, null, true);
 
   /** Returns {@code record} with the edited demand, and with its paths as they are. */
   public ReservationRecord applyTo(ReservationRecord record) {
@@ -37,7 +38,7 @@ public record DemandEdit(
                 options.bidirectional(),
                 options.payload(),
                 requireNonNullElse(priority, options.priority()),
-                options.protection(),
+                requireNonNullElse(protection, options.protection()),
                 requireNonNullElse(exclusions, options.exclusions()),
                 requireNonNullElse(description, options.description()),
                 options.tenant())));

@@ -172,6 +172,16 @@ public record ReservationRecord(
         lastHopCount);
   }
 
+  /** Returns the current primary path and then the standby path, of one direction. */
+  public List<PathVersion> listCurrentPaths() {
+    PathVersion path = getCurrentPath();
+    PathVersion standby = getStandbyPath();
+    if (path == null) {
+      return List.of();
+    }
+    return standby == null ? List.of(path) : List.of(path, standby);
+  }
+
   /** Returns the directed links of the current paths of all legs. */
   public int[] getCurrentLinks() {
     return legs.stream()

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +9,11 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SegmentStack;
 import org.netquorum.reservation.state.ExcludedLinks;
+import org.netquorum.routing.Risk;
 
 /**
  * The links that one demand may use. A link is <em>unsuitable</em> if the demand excludes it, or if
@@ -17,6 +21,7 @@ import org.netquorum.reservation.state.ExcludedLinks;
  */
 public final class DemandLinks {
   private final LinkStateTable view;
+  private final Inventory inventory;
   private final Drains drains;
   private final Demand demand;
   private final IntPredicate isExcluded;
@@ -24,6 +29,7 @@ public final class DemandLinks {
 
   public DemandLinks(LinkStateTable view, Inventory inventory, Demand demand) {
     this.view = view;
+    this.inventory = inventory;
     this.demand = demand;
     drains = inventory.getDrains();
     isExcluded = ExcludedLinks.createTest(inventory, demand);
@@ -65,6 +71,21 @@ public final class DemandLinks {
   /** A request gets no drained link either, since the maintenance would break its path. */
   public boolean isRestricted(int link) {
     return isUnsuitable(link) || isDrained(link);
+  }
+
+  public boolean isRestricted(PathVersion path) {
+    return !isUnrestricted && Arrays.stream(path.links()).anyMatch(this::isRestricted);
+  }
+
+  /**
+   * Returns whether {@code record} has a standby path that is restricted, or shares a risk with the
+   * primary one.
+   */
+  public boolean rejectsStandby(ReservationRecord record) {
+    PathVersion standby = record.getStandbyPath();
+    return standby != null
+        && (isRestricted(standby)
+            || !Risk.areDisjoint(inventory, record.paths().getLast().links(), standby.links()));
   }
 
   /** Returns the view with the restricted links down. */

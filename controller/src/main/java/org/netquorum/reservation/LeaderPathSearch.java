@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.admission.PathSearch;
@@ -26,7 +25,7 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
     }
     counters.increment(
         switch (result) {
-          case PathResult.Found _ -> Counter.REPAIR_PATH;
+          case PathResult.Found _, PathResult.FoundPair _ -> Counter.REPAIR_PATH;
           case PathResult.NoCapacity _ -> Counter.REPAIR_REFUSAL;
           case PathResult.NoPath _, PathResult.StaleView _ -> Counter.REPAIR_FAILED;
         });
@@ -34,9 +33,12 @@ record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) imple
   }
 
   @Override
-  public int @Nullable [] findLinks(
-      LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration) {
-    return planner.findFreshLinks(bookings, demand, hasCapacity, isRestoration);
+  public @Nullable Route findRoute(
+      LinkBookings bookings,
+      PathRequirement path,
+      IntPredicate hasCapacity,
+      boolean isRestoration) {
+    return planner.findFreshRoute(bookings, path, hasCapacity, isRestoration);
   }
 
   @Override

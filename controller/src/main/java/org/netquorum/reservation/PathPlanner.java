@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Route;
@@ -60,15 +62,33 @@ public final class PathPlanner {
   private final LinkStateTable linkStates;
   private final SwitchStateTable switchStates;
   private final AvoidedSwitches avoidedSwitches;
+  private final StandbyPlanner standbyPlanner;
 
   PathPlanner(
       Function<Inventory, PathFinder> pathFinders,
+      LinkStateTable linkStates,
+      SwitchStateTable switchStates) {
+    this(pathFinders, pathFinders, linkStates, switchStates);
+  }
+
+  /**
+   * Most failed searches of a pair are caused by the other path, so {@code pairFinders} caches no
+   * cuts.
+   */
+  private PathPlanner(
+      Function<Inventory, PathFinder> pathFinders,
+      Function<Inventory, PathFinder> pairFinders,
       LinkStateTable linkStates,
       SwitchStateTable switchStates) {
     this.pathFinders = pathFinders;
     this.linkStates = linkStates;
     this.switchStates = switchStates;
     avoidedSwitches = new AvoidedSwitches(switchStates);
+    standbyPlanner = new StandbyPlanner(pairFinders, linkStates, avoidedSwitches);
+  }
+
+  public StandbyPlanner getStandbyPlanner() {
+    return standbyPlanner;
   }
 
   public SwitchStateTable getSwitchStates() {
@@ -80,6 +100,7 @@ public final class PathPlanner {
     CutCache cuts = new CutCache();
     return new PathPlanner(
         inventory -> cuts.wrapFinder(pathFinders.apply(inventory), inventory),
+        pathFinders,
         linkStates,
         switchStates);
   }
@@ -144,24 +165,34 @@ public final class PathPlanner {
     return new Plan(
         bookings.getInventory().getRevision(),
         result,
-        result instanceof PathResult.Found(int[] links)
-            ? addAlternative(
-                links,
-                bookings,
-                path,
-                contendedMbps,
-                getDemandLinks(bookings.getInventory(), path.demand()).getRequestView()::getState)
-            : List.of(),
+        switch (result) {
+          case PathResult.Found(int[] links) ->
+              addAlternative(
+                  links,
+                  bookings,
+                  path,
+                  contendedMbps,
+                  getDemandLinks(bookings.getInventory(), path.demand()).getRequestView()
+                      ::getState);
+          case PathResult.FoundPair(int[] links, int[] standbyLinks) ->
+              List.of(Routes.createRoute(links, standbyLinks));
+          default -> List.of();
+        },
         result instanceof PathResult.NoCapacity ? findBlockingSwitch(bookings, path) : null);
   }
 
   /**
    * Returns candidates like those of {@link #planPath} for a record that has no working path. If no
    * path is fresh, they may cross links whose last report is late, or that cannot be probed: such a
-   * path can at worst be broken too.
+   * path can at worst be broken too. A working standby path needs no search.
    */
   public RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
+    Route promotion = standbyPlanner.findPromotion(bookings, record);
+    if (promotion != null) {
+      return new RestorationSearch(
+          List.of(promotion), /* excludedUncertain= */ false, /* excludedFull= */ false);
+    }
     boolean wasCurrent = linkStates.isCurrent();
     if (SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null) {
       return new RestorationSearch(
@@ -287,6 +318,9 @@ public final class PathPlanner {
    * state machine can check bookings but not the view.
    */
   public PathResult findBestPath(LinkBookings bookings, PathRequirement path) {
+    if (path.needsStandby()) {
+      return standbyPlanner.findBestPair(bookings, path);
+    }
     Demand demand = path.demand();
     IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
     PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), isAvoided);
@@ -313,7 +347,16 @@ public final class PathPlanner {
             link -> bookings.hasCapacity(link, path),
             getDemandLinks(inventory, demand)::isRestricted);
     // A switch that leaves barriers unanswered often has stale links too.
-    int[] links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
+    int[] links;
+    if (path.needsStandby()) {
+      PathResult.FoundPair pair =
+          standbyPlanner
+              .createSearch(inventory, demand, query.hasCapacity(), this::getOptimisticState)
+              .findPair();
+      links = pair == null ? null : Ints.concat(pair.links(), pair.standbyLinks());
+    } else {
+      links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
+    }
     return links == null
         ? null
         : Arrays.stream(links)
@@ -344,22 +387,30 @@ public final class PathPlanner {
             ? null
             : findLinks(bookings, path.demand(), isUncontended.and(isUndamped), states).links();
     return alternative == null
-        ? List.of(createRoute(bestLinks))
-        : List.of(createRoute(bestLinks), createRoute(alternative));
+        ? List.of(Routes.createRoute(bestLinks))
+        : List.of(Routes.createRoute(bestLinks), Routes.createRoute(alternative));
   }
 
-  /** Returns the best path across fresh links that {@code hasCapacity} accepts, or null. */
-  public int @Nullable [] findFreshLinks(
-      LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration) {
-    DemandLinks links = getDemandLinks(bookings.getInventory(), demand);
-    return findLinks(
-            bookings,
-            demand,
-            hasCapacity,
-            isRestoration
-                ? links.restrictRestoration(linkStates::getState)
-                : links.getRequestView()::getState)
-        .links();
+  /** Returns the best route across fresh links that {@code hasCapacity} accepts, or null. */
+  public @Nullable Route findFreshRoute(
+      LinkBookings bookings,
+      PathRequirement path,
+      IntPredicate hasCapacity,
+      boolean isRestoration) {
+    if (path.needsStandby()) {
+      return standbyPlanner.findFreshRoute(bookings, path, hasCapacity);
+    }
+    DemandLinks demandLinks = getDemandLinks(bookings.getInventory(), path.demand());
+    int[] links =
+        findLinks(
+                bookings,
+                path.demand(),
+                hasCapacity,
+                isRestoration
+                    ? demandLinks.restrictRestoration(linkStates::getState)
+                    : demandLinks.getRequestView()::getState)
+            .links();
+    return links == null ? null : Routes.createRoute(links);
   }
 
   private SearchResult findLinks(
@@ -387,13 +438,5 @@ public final class PathPlanner {
 
   public static Refusal createRefusal(int[] fullLinks) {
     return Refusal.newBuilder().addAllFullLinks(IntList.of(fullLinks)).build();
-  }
-
-  static Route createRoute(int[] links) {
-    Route.Builder route = Route.newBuilder();
-    for (int link : links) {
-      route.addLinks(link);
-    }
-    return route.build();
   }
 }

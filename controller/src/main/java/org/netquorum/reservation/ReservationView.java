@@ -3,8 +3,13 @@ package org.netquorum.reservation;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.Leg;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.Routes;
+import org.netquorum.reservation.wire.Route;
 
 /**
  * A reservation as a reply shows it.
@@ -42,9 +47,10 @@ public record ReservationView(
     return new ReservationView(record, Inventory.EMPTY, /* installed= */ false);
   }
 
-  /** Returns the view of the reservation that a dry run would have created on {@code links}. */
+  /** Returns the view of the reservation that a dry run would have created on {@code route}. */
   public static ReservationView createPreview(
-      String id, Demand demand, long bandwidthMbps, int[] links, Inventory inventory) {
+      String id, Demand demand, long bandwidthMbps, Route route, Inventory inventory) {
+    Leg primary = createPreviewLeg(LegRole.FORWARD_PRIMARY, Routes.getLinks(route), bandwidthMbps);
     ReservationRecord record =
         new ReservationRecord(
             id,
@@ -52,17 +58,31 @@ public record ReservationView(
             /* createdRevision= */ 0,
             demand,
             /* bindingLabel= */ 0,
+            /* reverseBindingLabel= */ 0,
             ReservationRecord.Phase.ACTIVE,
+            DownReason.NONE,
             bandwidthMbps,
             /* revision= */ 0,
-            /* confirmedRevision= */ 0,
             /* modifiedIndex= */ 0,
-            List.of(
-                new PathVersion(/* revision= */ 0, links, new int[links.length], bandwidthMbps)),
+            /* changedAtMillis= */ 0,
+            route.getStandbyLinksCount() == 0
+                ? List.of(primary)
+                : List.of(
+                    primary,
+                    createPreviewLeg(
+                        LegRole.FORWARD_STANDBY, Routes.getStandbyLinks(route), bandwidthMbps)),
             /* awaitedRevision= */ 0,
             /* supersededRevision= */ 0,
-            links.length);
+            route.getLinksCount());
     return new ReservationView(record, inventory, /* installed= */ false);
+  }
+
+  private static Leg createPreviewLeg(LegRole role, int[] links, long bandwidthMbps) {
+    return new Leg(
+        role,
+        /* isActive= */ true,
+        /* confirmedRevision= */ 0,
+        List.of(new PathVersion(/* revision= */ 0, links, new int[links.length], bandwidthMbps)));
   }
 
   public boolean isPreview() {

@@ -28,7 +28,6 @@ import org.netquorum.api.Topology;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.migration.MigratingStateMachine;
-import org.netquorum.model.Demand;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Gate;
 import org.netquorum.model.GateListener;
@@ -247,9 +246,12 @@ final class ScriptedCluster {
     }
 
     @Override
-    public int[] findLinks(
-        LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration) {
-      return search.findLinks(bookings, demand, hasCapacity, isRestoration);
+    public Route findRoute(
+        LinkBookings bookings,
+        PathRequirement path,
+        IntPredicate hasCapacity,
+        boolean isRestoration) {
+      return search.findRoute(bookings, path, hasCapacity, isRestoration);
     }
 
     @Override

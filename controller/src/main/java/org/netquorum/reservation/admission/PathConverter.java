@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SegmentStack;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
@@ -122,24 +122,30 @@ final class PathConverter {
   }
 
   private void convertRecord(int slot, boolean toSegments) {
+    convertPath(slot, LegRole.FORWARD_PRIMARY, toSegments);
+    convertPath(slot, LegRole.FORWARD_STANDBY, toSegments);
+  }
+
+  private void convertPath(int slot, LegRole role, boolean toSegments) {
     EncodedRecord encoded = state.viewRecord(slot);
     if (encoded == null
-        || encoded.getPhase() != Phase.ACTIVE
+        || !encoded.isLegActive(role)
         || !encoded.isConfirmed()
-        || encoded.hasSegments(encoded.getLastPath()) == toSegments) {
+        || encoded.hasSegments(encoded.getLastPath(role)) == toSegments) {
       return;
     }
     // The test precedes the decoding, since most per-hop paths stay so in each cycle.
-    int path = encoded.getLastPath();
+    int path = encoded.getLastPath(role);
     int smallestBytes = SegmentStack.getRequiredMtuBytes(Payload.IPV4);
     for (int hop = 0; toSegments && hop < encoded.getHopCount(path); hop++) {
       if (view.getVerifiedMtuBytes(encoded.getLink(path, hop)) < smallestBytes) {
         return;
       }
     }
+    int[] links = encoded.decodePath(path).links();
     ReservationRecord record = encoded.decode();
-    if (view.areLinksUp(record.paths().getLast().links())
-        && pathRules.convertRecord(budget.get(), record, toSegments)) {
+    if (view.areLinksUp(links)
+        && pathRules.convertRecord(budget.get(), record, role.isStandby(), toSegments)) {
       log.addKey(ReservationKeys.hashId(record.id()));
       log.endDecision();
       unconfirmed.add(new Conversion(slot, state.getLastSequence(), scheduler.getNanos()));

@@ -24,6 +24,8 @@ import org.netquorum.routing.SplitPoints;
  * they get per-hop rules, for which admission has checked the tables and the memory.
  */
 final class PathLabeler {
+  private record LegLinks(LegRole role, int[] links) {}
+
   private final ReplicaState state;
   private final IntUnaryOperator verifiedMtuBytes;
 
@@ -34,46 +36,51 @@ final class PathLabeler {
   }
 
   /**
-   * Returns the path of each direction of {@code demand} along the forward {@code links}, or null
-   * if a link has no free label.
+   * Returns the new paths of {@code change} in each direction of {@code demand}, or null if a link
+   * has no free label.
    *
-   * @param isMove false for a new reservation, which books ingress rules and may use no headroom
+   * @param isMove false for a new reservation, which books ingress rules
    */
   @Nullable List<NewPath> labelPaths(
-      MemoryBudget budget, Demand demand, int[] links, boolean isMove) {
-    List<int[]> directions = listDirections(demand, links);
-    int[] ingresses = new int[isMove ? 0 : directions.size()];
+      MemoryBudget budget,
+      Demand demand,
+      PathChange change,
+      boolean isMove,
+      boolean mayUseHeadroom) {
+    List<LegLinks> legs = listLegs(demand, change);
+    int[] ingresses = new int[isMove ? 0 : demand.getDirectionCount()];
     Arrays.setAll(ingresses, index -> index == 0 ? demand.source() : demand.destination());
+    boolean carriesSegments =
+        (change.newLinks() == null || carriesSegments(demand, change.newLinks()))
+            && (change.newStandbyLinks() == null
+                || carriesSegments(demand, change.newStandbyLinks()));
     List<NewPath> paths =
-        carriesSegments(demand, links)
-            ? labelSegments(budget, demand, directions, /* mayUseHeadroom= */ isMove, ingresses)
-            : null;
-    return paths == null ? labelHops(directions) : paths;
+        carriesSegments ? labelSegments(budget, demand, legs, mayUseHeadroom, ingresses) : null;
+    return paths == null ? labelHops(legs) : paths;
   }
 
   /** Returns paths of the given form, or null. Segments are optional, so they use no headroom. */
   @Nullable List<NewPath> labelConversion(
-      MemoryBudget budget, Demand demand, int[] links, boolean toSegments) {
-    List<int[]> directions = listDirections(demand, links);
+      MemoryBudget budget, Demand demand, PathChange change, boolean toSegments) {
+    List<LegLinks> legs = listLegs(demand, change);
     return toSegments
-        ? labelSegments(budget, demand, directions, /* mayUseHeadroom= */ false)
-        : labelHops(directions);
+        ? labelSegments(budget, demand, legs, /* mayUseHeadroom= */ false)
+        : labelHops(legs);
   }
 
-  /** Returns false if a leg that has only shared egress rules lacks an entry for one of its own. */
-  boolean fitsEgresses(ReservationRecord record, List<NewPath> paths) {
+  /**
+   * Returns false if an egress lacks the entries that {@code SwitchShortage} cannot foresee: for a
+   * standby path without segments, and for such a path in a leg that has only shared egress rules.
+   */
+  boolean fitsEgresses(ReservationRecord record, List<NewPath> paths, boolean mayUseHeadroom) {
     for (NewPath path : paths) {
       Leg leg = record.findLeg(path.role());
       int egress =
           path.role().isReverse() ? record.demand().source() : record.demand().destination();
       if (path.segments() == null
-          && leg != null
-          && leg.sharesEgress()
-          && state
-                  .getBookings()
-                  .getTables()
-                  .getFreeCount(egress, TableKind.RULES, /* mayUseHeadroom= */ true)
-              <= 0) {
+          && (path.role().isStandby() || (leg != null && leg.sharesEgress()))
+          && state.getBookings().getTables().getFreeCount(egress, TableKind.RULES, mayUseHeadroom)
+              < paths.size() / record.demand().getDirectionCount()) {
         return false;
       }
     }
@@ -94,17 +101,17 @@ final class PathLabeler {
   private @Nullable List<NewPath> labelSegments(
       MemoryBudget budget,
       Demand demand,
-      List<int[]> directions,
+      List<LegLinks> legs,
       boolean mayUseHeadroom,
       int... ingresses) {
     if (!budget.canAddSharedRules(state)) {
       return null;
     }
     SegmentLabeler labeler = new SegmentLabeler(state);
-    List<NewPath> paths = new ArrayList<>(directions.size());
-    for (int[] links : directions) {
-      int splitHop = SplitPoints.findSplitHop(state.getInventory(), links);
-      NewPath path = labeler.labelPath(demand, getRole(paths.size()), links, splitHop);
+    List<NewPath> paths = new ArrayList<>(legs.size());
+    for (LegLinks leg : legs) {
+      int splitHop = SplitPoints.findSplitHop(state.getInventory(), leg.links());
+      NewPath path = labeler.labelPath(demand, leg.role(), leg.links(), splitHop);
       if (path == null) {
         return null;
       }
@@ -113,27 +120,38 @@ final class PathLabeler {
     return labeler.fitsTables(mayUseHeadroom, ingresses) ? paths : null;
   }
 
-  private @Nullable List<NewPath> labelHops(List<int[]> directions) {
-    // One call for all directions, so that their labels differ.
-    int[] labels = state.findFreeLabels(Ints.concat(directions.toArray(int[][]::new)));
+  private @Nullable List<NewPath> labelHops(List<LegLinks> legs) {
+    // One call for all paths, so that their labels differ.
+    int[] labels =
+        state.findFreeLabels(Ints.concat(legs.stream().map(LegLinks::links).toArray(int[][]::new)));
     if (labels == null) {
       return null;
     }
-    List<NewPath> paths = new ArrayList<>(directions.size());
-    for (int[] links : directions) {
-      int start = paths.size() * links.length;
-      int[] pathLabels = Arrays.copyOfRange(labels, start, start + links.length);
-      paths.add(new NewPath(getRole(paths.size()), links, pathLabels, /* segments= */ null));
+    List<NewPath> paths = new ArrayList<>(legs.size());
+    int start = 0;
+    for (LegLinks leg : legs) {
+      int[] pathLabels = Arrays.copyOfRange(labels, start, start + leg.links().length);
+      paths.add(new NewPath(leg.role(), leg.links(), pathLabels, /* segments= */ null));
+      start += pathLabels.length;
     }
     return paths;
   }
 
-  private static List<int[]> listDirections(Demand demand, int[] links) {
-    return demand.options().bidirectional() ? List.of(links, reverseLinks(links)) : List.of(links);
+  private static List<LegLinks> listLegs(Demand demand, PathChange change) {
+    List<LegLinks> legs = new ArrayList<>(demand.getDirectionCount());
+    addLegs(legs, demand, LegRole.FORWARD_PRIMARY, change.newLinks());
+    addLegs(legs, demand, LegRole.FORWARD_STANDBY, change.newStandbyLinks());
+    return legs;
   }
 
-  private static LegRole getRole(int directionIndex) {
-    return directionIndex == 0 ? LegRole.FORWARD_PRIMARY : LegRole.REVERSE_PRIMARY;
+  private static void addLegs(
+      List<LegLinks> legs, Demand demand, LegRole role, int @Nullable [] links) {
+    if (links != null) {
+      legs.add(new LegLinks(role, links));
+      if (demand.options().bidirectional()) {
+        legs.add(new LegLinks(role.getOpposite(), reverseLinks(links)));
+      }
+    }
   }
 
   private static int[] reverseLinks(int[] links) {

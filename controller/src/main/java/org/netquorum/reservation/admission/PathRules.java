@@ -13,6 +13,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -20,11 +21,13 @@ import org.netquorum.reservation.state.NewPath;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.Risk;
 
 /**
  * Checks the result of a search against the inventory, the bookings and the memory budget, and
@@ -50,21 +53,22 @@ final class PathRules {
     }
     PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, null);
     LinkBookings bookings = state.getBookings();
-    int[] links =
+    IntPredicate fits =
         request.getDryRun() && PreemptiveSearch.mayHaveVictims(bookings, path)
-            ? selectCandidate(
-                request.getCandidatesList(),
-                demand,
-                link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1))
-            : selectCandidate(request.getCandidatesList(), demand, path);
-    if (links == null
+            ? link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)
+            : link -> bookings.canAddPath(link, path);
+    PathChange change = null;
+    for (int index = 0; change == null && index < request.getCandidatesCount(); index++) {
+      change = checkRoute(/* record= */ null, request.getCandidates(index), path, fits);
+    }
+    if (change == null
         || state.awaitsLostLabels(demand.source())
         || (path.isBidirectional() && state.awaitsLostLabels(demand.destination()))) {
       return Outcome.CONFLICT;
     }
     if (demand.getDirectionCount()
             * (StateSize.estimateRecordBytes(
-                    request.getIdBytes().size(), demand.match() != null, links.length)
+                    request.getIdBytes().size(), demand.match() != null, change.countNewHops())
                 + StateSize.estimateOptionBytes(demand.options().toFields().length))
         > budget.computeFreeBytes(state)) {
       return Outcome.STATE_FULL;
@@ -73,9 +77,11 @@ final class PathRules {
     int reverseBindingLabel =
         path.isBidirectional()
             ? state.findFreeBindingLabel(
-                demand.destination(), links.length == 0 ? bindingLabel : -1)
+                demand.destination(), change.countNewHops() == 0 ? bindingLabel : -1)
             : 0;
-    List<NewPath> paths = labeler.labelPaths(budget, demand, links, /* isMove= */ false);
+    List<NewPath> paths =
+        labeler.labelPaths(
+            budget, demand, change, /* isMove= */ false, /* mayUseHeadroom= */ false);
     if (bindingLabel < 0 || reverseBindingLabel < 0 || paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
@@ -95,46 +101,90 @@ final class PathRules {
     return Outcome.APPLIED;
   }
 
+  /**
+   * Gives {@code record} the paths of the first candidate that fits. A promotion needs no
+   * resources.
+   */
   Outcome moveRecord(
       MemoryBudget budget,
       ReservationRecord record,
       long bandwidthMbps,
       List<Route> candidates,
       boolean isAwaited) {
-    if (SwitchShortage.findForMove(state.getBookings(), record, bandwidthMbps) != null) {
-      return Outcome.NO_CAPACITY;
+    LinkBookings bookings = state.getBookings();
+    boolean hasShortage = SwitchShortage.findForMove(bookings, record, bandwidthMbps) != null;
+    Outcome refusal = hasShortage ? Outcome.NO_CAPACITY : Outcome.CONFLICT;
+    for (Route route : candidates) {
+      PathRequirement path =
+          route.getStandbyLinksCount() == 0
+              ? PathRequirement.ofMove(record, bandwidthMbps)
+              : PathRequirement.ofPair(record, bandwidthMbps, List.of());
+      PathChange change = checkRoute(record, route, path, link -> bookings.canAddPath(link, path));
+      if (change == null
+          || (change.addsPath() && !record.canAddPath())
+          || (hasShortage && (change.addsPath() || bandwidthMbps > record.bandwidthMbps()))) {
+        continue;
+      }
+      Outcome outcome = writeChange(budget, record, path, change, isAwaited);
+      if (outcome == Outcome.APPLIED) {
+        return outcome;
+      }
+      refusal = refusal == Outcome.CONFLICT ? outcome : refusal;
     }
-    int[] links =
-        selectCandidate(candidates, record.demand(), PathRequirement.ofMove(record, bandwidthMbps));
-    if (links == null || !record.canAddPath()) {
-      return Outcome.CONFLICT;
+    return refusal;
+  }
+
+  private Outcome writeChange(
+      MemoryBudget budget,
+      ReservationRecord record,
+      PathRequirement path,
+      PathChange change,
+      boolean isAwaited) {
+    List<NewPath> paths = List.of();
+    if (change.addsPath()) {
+      if (!(path.mayUseHeadroom()
+          ? budget.canAddPath(state, record, change.countNewHops())
+          : budget.canAddStandby(state, record, change.countNewHops()))) {
+        return Outcome.STATE_FULL;
+      }
+      paths =
+          labeler.labelPaths(
+              budget, record.demand(), change, /* isMove= */ true, path.mayUseHeadroom());
+      if (paths == null) {
+        return Outcome.LABELS_EXHAUSTED;
+      }
+      if (!labeler.fitsEgresses(record, paths, path.mayUseHeadroom())) {
+        return Outcome.NO_CAPACITY;
+      }
     }
-    if (!budget.canAddPath(state, record, links.length)) {
-      return Outcome.STATE_FULL;
-    }
-    List<NewPath> paths = labeler.labelPaths(budget, record.demand(), links, /* isMove= */ true);
-    if (paths == null) {
-      return Outcome.LABELS_EXHAUSTED;
-    }
-    if (!labeler.fitsEgresses(record, paths)) {
-      return Outcome.NO_CAPACITY;
-    }
+    BlockWriter writer = log.getWriter();
     // The record of an edit has the new demand.
     if (!record
         .demand()
         .equals(Objects.requireNonNull(state.viewRecord(record.slot())).decodeDemand())) {
-      log.getWriter().addSetDemand(record.demand());
+      writer.addSetDemand(record.demand());
     }
-    log.getWriter().addMove(record.slot(), bandwidthMbps, paths, isAwaited);
+    if (change.swapsLegs()) {
+      writer.addSwapLegs();
+    }
+    if (change.retiresStandby()) {
+      writer.addRetireStandby();
+    }
+    if (paths.isEmpty()) {
+      writer.addResize(record.slot(), path.bandwidthMbps(), isAwaited);
+    } else {
+      writer.addMove(record.slot(), path.bandwidthMbps(), paths, isAwaited);
+    }
     return Outcome.APPLIED;
   }
 
   /**
-   * Moves an active record onto its own links, if its paths then get segments exactly if {@code
-   * toSegments} is true. Returns whether it wrote that operation.
+   * Moves a current path onto its own links, if it then gets segments exactly if {@code toSegments}
+   * is true. Returns whether it wrote that operation.
    */
-  boolean convertRecord(MemoryBudget budget, ReservationRecord record, boolean toSegments) {
-    int[] links = record.paths().getLast().links();
+  boolean convertRecord(
+      MemoryBudget budget, ReservationRecord record, boolean isStandby, boolean toSegments) {
+    int[] links = record.listCurrentPaths().get(isStandby ? 1 : 0).links();
     long bandwidthMbps = record.bandwidthMbps();
     PathRequirement path = PathRequirement.ofMove(record, bandwidthMbps);
     if (labeler.carriesSegments(record.demand(), links) != toSegments
@@ -144,8 +194,10 @@ final class PathRules {
         || !budget.canAddPath(state, record, links.length)) {
       return false;
     }
-    List<NewPath> paths = labeler.labelConversion(budget, record.demand(), links, toSegments);
-    if (paths == null || !labeler.fitsEgresses(record, paths)) {
+    List<NewPath> paths =
+        labeler.labelConversion(
+            budget, record.demand(), PathChange.ofConversion(links, isStandby), toSegments);
+    if (paths == null || !labeler.fitsEgresses(record, paths, /* mayUseHeadroom= */ true)) {
       return false;
     }
     log.getWriter().addMove(record.slot(), bandwidthMbps, paths, /* isAwaited= */ false);
@@ -154,6 +206,9 @@ final class PathRules {
 
   /** Returns {@code CONFLICT} unless every link that caused {@code refusal} is still full. */
   Outcome checkRefusal(Refusal refusal, PathRequirement path) {
+    if (refusal.getIsOfPair() && !path.needsStandby()) {
+      return Outcome.CONFLICT;
+    }
     for (int index = 0; index < refusal.getFullLinksCount(); index++) {
       int link = refusal.getFullLinks(index);
       if (!isKnownLink(link) || state.getBookings().canAddPath(link, path)) {
@@ -163,22 +218,41 @@ final class PathRules {
     return refusal.getNoPath() ? Outcome.NO_PATH : Outcome.NO_CAPACITY;
   }
 
-  private int @Nullable [] selectCandidate(
-      List<Route> candidates, Demand demand, PathRequirement path) {
-    LinkBookings bookings = state.getBookings();
-    return selectCandidate(candidates, demand, link -> bookings.canAddPath(link, path));
+  /**
+   * Returns the change that leads to {@code route}, or null unless that is valid, {@code fits}
+   * accepts the links of its new paths, and its other paths have the bandwidth.
+   */
+  private @Nullable PathChange checkRoute(
+      @Nullable ReservationRecord record, Route route, PathRequirement path, IntPredicate fits) {
+    if (!isValidRoute(route, path)
+        || (path.needsStandby() && record != null && record.getCurrentPath() == null)) {
+      return null;
+    }
+    PathChange change = PathChange.of(record, route);
+    IntPredicate hasCapacity = link -> state.getBookings().hasCapacity(link, path);
+    return Arrays.stream(Routes.getLinks(route))
+                .allMatch(change.newLinks() == null ? hasCapacity : fits)
+            && (!path.needsStandby()
+                || Arrays.stream(Routes.getStandbyLinks(route))
+                    .allMatch(change.newStandbyLinks() == null ? hasCapacity : fits))
+        ? change
+        : null;
   }
 
-  private int @Nullable [] selectCandidate(
-      List<Route> candidates, Demand demand, IntPredicate fits) {
-    for (Route candidate : candidates) {
-      int[] links = new int[candidate.getLinksCount()];
-      Arrays.setAll(links, candidate::getLinks);
-      if (isValidPath(links, demand) && Arrays.stream(links).allMatch(fits)) {
-        return links;
-      }
-    }
-    return null;
+  /**
+   * Returns whether {@code route} has the valid paths that {@code path} asks for, and they are
+   * disjoint.
+   */
+  boolean isValidRoute(Route route, PathRequirement path) {
+    Demand demand = path.demand();
+    int[] links = Routes.getLinks(route);
+    int[] standbyLinks = Routes.getStandbyLinks(route);
+    return isValidPath(links, demand)
+        && (path.needsStandby()
+            ? demand.isProtected()
+                && isValidPath(standbyLinks, demand)
+                && Risk.areDisjoint(state.getInventory(), links, standbyLinks)
+            : standbyLinks.length == 0);
   }
 
   /**
@@ -219,7 +293,8 @@ final class PathRules {
     PathVersion path = record == null ? null : record.getCurrentPath();
     int[] currentLinks = path == null ? new int[0] : path.links();
     return candidates.stream()
-        .map(route -> route.getLinksList().stream().mapToInt(Integer::intValue).toArray())
-        .anyMatch(links -> drains.crossesFurtherDrain(links, currentLinks));
+        .anyMatch(route ->
+            drains.crossesFurtherDrain(Routes.getLinks(route), currentLinks)
+                || drains.crossesDrain(Routes.getStandbyLinks(route)));
   }
 }

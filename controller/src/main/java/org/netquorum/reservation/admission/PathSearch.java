@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -16,11 +15,11 @@ public interface PathSearch {
   PathResult findPath(LinkBookings bookings, PathRequirement path);
 
   /**
-   * Returns the best path across links that {@code hasCapacity} accepts, or null. Only a
+   * Returns the best route across links that {@code hasCapacity} accepts, or null. Only a
    * restoration may cross a drain.
    */
-  int @Nullable [] findLinks(
-      LinkBookings bookings, Demand demand, IntPredicate hasCapacity, boolean isRestoration);
+  @Nullable Route findRoute(
+      LinkBookings bookings, PathRequirement path, IntPredicate hasCapacity, boolean isRestoration);
 
   /** Returns an empty list if there is no path. */
   List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record);

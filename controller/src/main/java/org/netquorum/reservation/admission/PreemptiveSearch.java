@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.wire.Route;
 
 /** Finds the path that fits once reservations of lower priorities have left it. Any thread. */
 public final class PreemptiveSearch {
@@ -24,19 +25,17 @@ public final class PreemptiveSearch {
    *
    * @param search returns the best path across the links that its argument accepts, or null
    */
-  public static int @Nullable [] findLinks(
-      LinkBookings bookings,
-      PathRequirement path,
-      Function<IntPredicate, int @Nullable []> search) {
+  public static @Nullable Route findRoute(
+      LinkBookings bookings, PathRequirement path, Function<IntPredicate, @Nullable Route> search) {
     // Beyond the lowest priority, only the bandwidth that is being released counts.
     for (int priority = LOWEST_PRIORITY + 1; priority > path.getPriority(); priority--) {
       int victimPriority = priority;
-      int[] links =
+      Route route =
           priority > LOWEST_PRIORITY || bookings.isPriorityInUse(priority)
               ? search.apply(link -> bookings.fitsAfterPreemption(link, path, victimPriority))
               : null;
-      if (links != null) {
-        return links;
+      if (route != null) {
+        return route;
       }
     }
     return null;

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -26,6 +25,7 @@ import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.SearchBudget;
 import org.netquorum.runtime.Scheduler;
@@ -60,7 +60,7 @@ final class Preemptor {
   /** The preemption for one proposal. */
   static final class Progress {
     /** The result of the last search, until it is used. */
-    private int @Nullable [] links;
+    private @Nullable Route route;
 
     /** The links whose victims do not suffice. */
     private final BitSet excludedLinks = new BitSet();
@@ -71,6 +71,7 @@ final class Preemptor {
   /** {@code ids} are those of the winner and the victims. */
   private record Hold(
       PathRequirement path,
+      Route route,
       int[] links,
       long deadlineNanos,
       Consumer<@Nullable Route> retry,
@@ -139,14 +140,14 @@ final class Preemptor {
     if (holds.size() >= MAX_HOLD_COUNT) {
       return Result.INCONCLUSIVE;
     }
-    int[] links = progress.links;
-    progress.links = null;
-    if (links != null && pathRules.isValidPath(links, path.demand())) {
+    Route route = progress.route;
+    progress.route = null;
+    if (route != null && pathRules.isValidRoute(route, path)) {
       var selector = new VictimSelector(state, path, state.findSlot(id), this::canConfirm);
-      int shortLink = selector.selectVictims(listDirectedLinks(path, links));
+      int shortLink = selector.selectVictims(listDirectedLinks(path, Routes.getAllLinks(route)));
       if (shortLink == VictimSelector.NO_LINK) {
         progress.finalResult = Result.INCONCLUSIVE;
-        evictVictims(pending, selector, addHold(id, path, links, retry));
+        evictVictims(pending, selector, addHold(id, path, route, retry));
         return Result.DEFERRED;
       }
       progress.excludedLinks.set(shortLink);
@@ -155,23 +156,22 @@ final class Preemptor {
       }
     }
     boolean isSearching =
-        searches.<int[]>trySearch(
+        searches.<Optional<Route>>trySearch(
             pending,
             search ->
-                Objects.requireNonNullElse(
-                    PreemptiveSearch.findLinks(
+                Optional.ofNullable(
+                    PreemptiveSearch.findRoute(
                         bookings,
                         path,
                         fits ->
-                            search.findLinks(
+                            search.findRoute(
                                 bookings,
-                                path.demand(),
+                                path,
                                 link -> !progress.excludedLinks.get(link) && fits.test(link),
-                                pending.proposal.hasRestore())),
-                    IntArrays.EMPTY_ARRAY),
+                                pending.proposal.hasRestore()))),
             found -> {
-              progress.links = found;
-              progress.finalResult = found.length == 0 ? Result.IMPOSSIBLE : null;
+              progress.route = found.orElse(null);
+              progress.finalResult = found.isEmpty() ? Result.IMPOSSIBLE : null;
               retry.accept(null);
             },
             () -> retry.accept(null));
@@ -184,10 +184,8 @@ final class Preemptor {
         || (record.isBidirectional() && !isResponsive(record.getDestination()))) {
       return false;
     }
-    PathVersion movedPath =
-        record.getPathCount() > record.getLegCount() ? record.decode().getCurrentPath() : null;
-    return movedPath == null
-        || Arrays.stream(movedPath.links())
+    return record.getPathCount() <= record.getLegCount()
+        || Arrays.stream(record.decode().getCurrentLinks())
             .map(state.getInventory()::getTarget)
             .allMatch(this::isResponsive);
   }
@@ -204,11 +202,12 @@ final class Preemptor {
   }
 
   private Hold addHold(
-      String id, PathRequirement path, int[] links, Consumer<@Nullable Route> retry) {
+      String id, PathRequirement path, Route route, Consumer<@Nullable Route> retry) {
     Hold hold =
         new Hold(
             path,
-            links,
+            route,
+            Routes.getAllLinks(route),
             scheduler.getNanos() + VICTIM_TIMEOUT_NANOS,
             retry,
             new ArrayList<>(),
@@ -239,16 +238,16 @@ final class Preemptor {
         () -> (switchCount[0] += SearchBudget.SWITCHES_PER_CHECK) > DETOUR_SEARCH_SWITCH_COUNT;
     for (int slot : selector.listVictimSlots()) {
       ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
-      int[] detour =
-          isExhausted.getAsBoolean()
-              ? null
-              : SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
+      Route detour = findRemainingPath(victim, selector);
+      if (detour == null && !isExhausted.getAsBoolean()) {
+        detour = SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
+      }
       if (detour == null
           || pathRules.moveRecord(
                   pending.getMemoryBudget(),
                   victim,
                   victim.bandwidthMbps(),
-                  List.of(createRoute(detour)),
+                  List.of(detour),
                   /* isAwaited= */ false)
               != Outcome.APPLIED) {
         log.getWriter().addMarkDown(slot, DownReason.PREEMPTED);
@@ -259,23 +258,28 @@ final class Preemptor {
     }
   }
 
-  private int @Nullable [] findDetour(ReservationRecord victim, VictimSelector selector) {
+  /** Returns the path of a protected {@code victim} that the winner does not need, or null. */
+  private @Nullable Route findRemainingPath(ReservationRecord victim, VictimSelector selector) {
+    for (PathVersion path : victim.listCurrentPaths()) {
+      if (Arrays.stream(path.links()).noneMatch(link -> selector.isShortLink(victim, link))
+          && (path.equals(victim.getCurrentPath())
+              || searches.getPathSearch().areLinksUp(path.links()))) {
+        return Routes.createRoute(path.links());
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {
     LinkBookings bookings = state.getBookings();
     PathRequirement path = PathRequirement.ofMove(victim, victim.bandwidthMbps());
     return searches
         .getPathSearch()
-        .findLinks(
+        .findRoute(
             bookings,
-            victim.demand(),
-            link ->
-                !selector.isShortLink(link)
-                    && !(path.isBidirectional() && selector.isShortLink(link ^ 1))
-                    && bookings.canAddPath(link, path),
+            path,
+            link -> !selector.isShortLink(victim, link) && bookings.canAddPath(link, path),
             /* isRestoration= */ true);
-  }
-
-  private static Route createRoute(int[] links) {
-    return Route.newBuilder().addAllLinks(IntList.of(links)).build();
   }
 
   private void schedulePoll() {
@@ -307,7 +311,7 @@ final class Preemptor {
       }
       hold.ids().stream().filter(id -> hold.equals(holdsById.get(id))).forEach(holdsById::remove);
       deferredTasks.addAll(hold.deferredTasks());
-      hold.retry().accept(fits ? createRoute(hold.links()) : null);
+      hold.retry().accept(fits ? hold.route() : null);
     }
     deferredCount -= deferredTasks.size();
     deferredTasks.forEach(Runnable::run);

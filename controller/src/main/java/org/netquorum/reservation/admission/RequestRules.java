@@ -7,7 +7,6 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DemandEdit;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
@@ -18,12 +17,12 @@ import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.Resize;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.StateSize;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
-import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 import org.netquorum.runtime.ConnectionFences;
 
@@ -114,6 +113,7 @@ final class RequestRules {
               < idFences.getFence(idKey, fenceSequence, pending.getConnectionOrder());
       outcome =
           isBehindOthers ? Outcome.SUPERSEDED : writeChange(pending, request, record, isSuperseded);
+      ReservationRecord stored = record;
       // Searches and deferrals concern the values after an edit.
       Request resolved = request;
       if (record != null && request.hasEdit()) {
@@ -121,12 +121,11 @@ final class RequestRules {
         record = resize.record();
         resolved = request.toBuilder().setBandwidthMbps(resize.bandwidthMbps()).build();
       }
-      if (outcome == Outcome.CONFLICT
-          && trySearch(pending, request, resolved.getBandwidthMbps(), record)) {
+      if (outcome == Outcome.CONFLICT && trySearch(pending, request, stored)) {
         return;
       }
       if (outcome == Outcome.NO_CAPACITY && request.hasRefusal() && !isSuperseded) {
-        outcome = preemptVictims(pending, request, resolved.getBandwidthMbps(), record);
+        outcome = preemptVictims(pending, request, createRequirement(request, stored), record);
         if (outcome == null) {
           return;
         }
@@ -166,10 +165,8 @@ final class RequestRules {
   private @Nullable Outcome preemptVictims(
       PendingProposal pending,
       Request request,
-      long bandwidthMbps,
+      PathRequirement path,
       @Nullable ReservationRecord record) {
-    Demand demand = WireValues.decodeDemand(request.getDemand());
-    PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, record);
     List<Integer> fullLinks = request.getRefusal().getFullLinksList();
     LinkBookings bookings = state.getBookings();
     if (!PreemptiveSearch.mayHaveVictims(bookings, path)
@@ -179,7 +176,8 @@ final class RequestRules {
             && fullLinks.stream()
                 .noneMatch(
                     link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)))
-        || SwitchShortage.findForRequest(bookings, demand, bandwidthMbps, record) != null
+        || SwitchShortage.findForRequest(bookings, path.demand(), path.bandwidthMbps(), record)
+            != null
         || (record == null && pending.getMemoryBudget().computeFreeBytes(state) <= 0)) {
       return Outcome.NO_CAPACITY;
     }
@@ -340,6 +338,15 @@ final class RequestRules {
         request.hasEdit() ? WireValues.decodeEdit(request.getEdit()) : DemandEdit.NONE);
   }
 
+  /** {@code stored} is null in a reserve. */
+  private static PathRequirement createRequirement(
+      Request request, @Nullable ReservationRecord stored) {
+    return stored == null
+        ? PathRequirement.ofRequest(
+            WireValues.decodeDemand(request.getDemand()), request.getBandwidthMbps(), null)
+        : createResize(request, stored).getRequirement();
+  }
+
   private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord stored) {
     Resize resize = createResize(request, stored);
     ReservationRecord record = resize.record();
@@ -368,8 +375,12 @@ final class RequestRules {
     if (isEdited) {
       log.getWriter().addSetDemand(record.demand());
     }
+    if (resize.retiresStandby()) {
+      log.getWriter().addRetireStandby();
+    }
     // Of two writes with one expected_revision, only the first may succeed.
-    if (bandwidthMbps != record.bandwidthMbps()
+    if (resize.retiresStandby()
+        || bandwidthMbps != record.bandwidthMbps()
         || (request.getExpectedRevision() != 0 && !request.hasEdit())) {
       unconfirmedResizes.addResize(record, log.getWriter().getSequence(), bandwidthMbps);
       log.getWriter().addResize(record.slot(), bandwidthMbps, isAwaited);
@@ -385,24 +396,25 @@ final class RequestRules {
 
   /** Returns whether the search of a reroute has found the current path. */
   private static boolean isBestPathInUse(Request request, Resize resize) {
-    PathVersion path = resize.record().getCurrentPath();
     return resize.edit().reroutes()
-        && path != null
         && request.getCandidatesCount() > 0
-        && request.getCandidates(0).getLinksList().equals(IntList.of(path.links()));
+        && Routes.isCurrentRoute(resize.record(), request.getCandidates(0));
   }
 
   private Outcome moveRecord(
       PendingProposal pending, Request request, Resize resize, boolean isAwaited) {
     ReservationRecord record = resize.record();
     // A search is valid only for the demand for which it was made.
-    if (!isSearchUsable(request) || !hasSameDemand(request, record)) {
+    if (!isSearchUsable(request)
+        || !hasSameDemand(request, record)
+        || (resize.needsStandby()
+            && request.getCandidatesList().stream()
+                .anyMatch(route -> route.getStandbyLinksCount() == 0))) {
       return Outcome.CONFLICT;
     }
     long bandwidthMbps = resize.bandwidthMbps();
     return request.hasRefusal()
-        ? pathRules.checkRefusal(
-            request.getRefusal(), PathRequirement.ofRequest(record.demand(), bandwidthMbps, record))
+        ? pathRules.checkRefusal(request.getRefusal(), resize.getRequirement())
         : pathRules.moveRecord(
             pending.getMemoryBudget(),
             record,
@@ -425,10 +437,7 @@ final class RequestRules {
   }
 
   private boolean trySearch(
-      PendingProposal pending,
-      Request request,
-      long bandwidthMbps,
-      @Nullable ReservationRecord record) {
+      PendingProposal pending, Request request, @Nullable ReservationRecord record) {
     // The origin has validated the endpoints only in its own inventory, which is also committed.
     if (!hasCurrentInventory(request) || (record != null && !record.canAddPath())) {
       return false;
@@ -436,30 +445,32 @@ final class RequestRules {
     LinkBookings bookings = state.getBookings();
     return searches.<Request>trySearch(
         pending,
-        search -> searchAgain(search, bookings, request, bandwidthMbps, record),
+        search -> searchAgain(search, bookings, request, createRequirement(request, record)),
         searched -> decideRequest(pending, searched),
         () -> decideRequest(pending, request));
   }
 
   /** Search pool: returns {@code request} with a new path or refusal, or null. */
   private static @Nullable Request searchAgain(
-      PathSearch search,
-      LinkBookings bookings,
-      Request request,
-      long bandwidthMbps,
-      @Nullable ReservationRecord record) {
-    Demand demand = record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
+      PathSearch search, LinkBookings bookings, Request request, PathRequirement path) {
+    Demand demand = path.demand();
     Request.Builder searched =
         request.toBuilder()
             .clearCandidates()
             .clearRefusal()
             .setDemand(WireValues.encodeDemand(demand));
-    return switch (search.findPath(
-        bookings, PathRequirement.ofRequest(demand, bandwidthMbps, record))) {
+    return switch (search.findPath(bookings, path)) {
       case PathResult.Found(int[] links) ->
-          searched.addCandidates(Route.newBuilder().addAllLinks(IntList.of(links))).build();
+          searched.addCandidates(Routes.createRoute(links)).build();
+      case PathResult.FoundPair(int[] links, int[] standbyLinks) ->
+          searched.addCandidates(Routes.createRoute(links, standbyLinks)).build();
       case PathResult.NoCapacity(int[] fullLinks) ->
-          searched.setRefusal(Refusal.newBuilder().addAllFullLinks(IntList.of(fullLinks))).build();
+          searched
+              .setRefusal(
+                  Refusal.newBuilder()
+                      .addAllFullLinks(IntList.of(fullLinks))
+                      .setIsOfPair(path.needsStandby()))
+              .build();
       // The leader's view differs from the origin's, so the origin searches again.
       case PathResult.NoPath _, PathResult.StaleView _ -> null;
     };

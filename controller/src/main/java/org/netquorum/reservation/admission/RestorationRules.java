@@ -73,6 +73,7 @@ final class RestorationRules {
     if (record == null
         || !record.hasSamePathSince(change.getExpectedRevision())
         || record.phase() == Phase.RELEASED
+        || (change.hasExpectedFirstLink() && change.getExpectedFirstLink() != record.getFirstLink())
         || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
     } else if (preemptor.isInvolved(record.id())) {
@@ -104,6 +105,7 @@ final class RestorationRules {
               /* isAwaited= */ false);
       if (outcome == Outcome.CONFLICT
           && !isImprovement(change)
+          && !change.getChangesStandby()
           && trySearch(pending, record, candidates)) {
         return;
       }
@@ -134,7 +136,9 @@ final class RestorationRules {
 
   /** Returns whether the path that {@code change} replaces may work. */
   private static boolean isOptional(Restore.Change change) {
-    return isImprovement(change) || change.getCause() == DecisionCause.LINK_SUSPECT.ordinal();
+    return isImprovement(change)
+        || change.getChangesStandby()
+        || change.getCause() == DecisionCause.LINK_SUSPECT.ordinal();
   }
 
   /** Returns whether the change is deferred. Otherwise the origin's next retry repeats this. */
@@ -161,7 +165,7 @@ final class RestorationRules {
   private boolean isEvictable(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
     return path != null
-        && path.revision() > record.confirmedRevision()
+        && !record.isPathConfirmed(/* isStandby= */ false)
         && state.getBookings().crossesOverbookedSwitch(path.links());
   }
 

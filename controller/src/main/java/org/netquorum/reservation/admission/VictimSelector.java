@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
@@ -82,9 +83,13 @@ final class VictimSelector {
     return victims.stream().mapToInt(Candidate::slot).toArray();
   }
 
-  /** Returns whether the winner needs the bandwidth that the victims have on {@code link}. */
-  boolean isShortLink(int link) {
-    return missingMbps.containsKey(link);
+  /**
+   * Returns whether the winner needs the bandwidth that {@code victim} would have on its forward
+   * {@code link}.
+   */
+  boolean isShortLink(ReservationRecord victim, int link) {
+    return missingMbps.containsKey(link)
+        || (victim.isBidirectional() && missingMbps.containsKey(link ^ 1));
   }
 
   /** Only a confirmation frees bandwidth. */

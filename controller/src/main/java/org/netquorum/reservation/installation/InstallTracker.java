@@ -124,15 +124,18 @@ public final class InstallTracker implements ReservationTable.Listener {
         && completeWaiter(
             waiter,
             after.legs().stream()
-                .allMatch(leg -> leg.paths().getFirst().revision() <= waiter.record.revision()));
+                .allMatch(leg ->
+                    !leg.isActive()
+                        || leg.paths().getFirst().revision() <= waiter.record.revision()));
   }
 
-  /** A resize to the same bandwidth differs from a reroute in that it adds no path. */
+  /** A resize to the same bandwidth differs from a reroute in that it changes no path. */
   private static boolean isResize(ReservationRecord before, ReservationRecord after) {
     return after.bandwidthMbps() != before.bandwidthMbps()
         || (after.revision() != before.revision()
             && after.phase() == Phase.ACTIVE
-            && after.paths().getLast().revision() != after.revision());
+            && after.hasSamePathSince(before)
+            && after.listCurrentPaths().size() == before.listCurrentPaths().size());
   }
 
   @Override

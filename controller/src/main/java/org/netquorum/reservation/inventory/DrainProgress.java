@@ -106,8 +106,8 @@ public final class DrainProgress {
       return false;
     }
     if (path == null || !crossesElement(path.links(), element)) {
-      // Only an earlier path remains, until the switches confirm the change.
-      return record.paths().stream()
+      // Only an earlier or standby path remains, until the switches confirm the change.
+      return record.listHeldPaths().stream()
           .flatMapToInt(earlier -> Arrays.stream(earlier.links()).limit(1))
           .noneMatch(link -> planner.getLinkState(link) == LinkState.UNREACHABLE);
     }

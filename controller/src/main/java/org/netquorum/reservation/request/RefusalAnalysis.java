@@ -1,5 +1,6 @@
 package org.netquorum.reservation.request;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
@@ -58,7 +59,7 @@ final class RefusalAnalysis {
   }
 
   private @Nullable SwitchShortage findEndpointShortage(long bandwidthMbps) {
-    return SwitchShortage.findForRequest(bookings, demand, bandwidthMbps, search.record());
+    return SwitchShortage.findForRequest(bookings, demand, bandwidthMbps, search.getRecord());
   }
 
   /** Describes a full switch among the links that stopped the search, or on the path it found. */
@@ -67,6 +68,7 @@ final class RefusalAnalysis {
         switch (plan == null ? null : plan.result()) {
           case PathResult.NoCapacity(int[] fullLinks) -> fullLinks;
           case PathResult.Found(int[] pathLinks) -> pathLinks;
+          case PathResult.FoundPair(int[] primary, int[] standby) -> Ints.concat(primary, standby);
           case null, default -> new int[0];
         };
     return findTransitShortage(links, search.bandwidthMbps());
@@ -91,6 +93,9 @@ final class RefusalAnalysis {
       return new ApiException(reason, describeMissingCapacity(transitShortage));
     }
     String cause = findEndpointCause();
+    if (cause == null && needsStandby()) {
+      return new PairRefusals(planner, inventory, demand, describeEnds()).createPlainError();
+    }
     return createNoPathError(
         cause == null
             ? "working links do not connect them, or exceed max_delay_us " + demand.maxDelayMicros()
@@ -105,6 +110,13 @@ final class RefusalAnalysis {
   private ApiException explainMissingPath() {
     if (findEndpointCause() != null) {
       return createPlainError(Reason.NO_PATH);
+    }
+    ApiException pairError =
+        needsStandby()
+            ? new PairRefusals(planner, inventory, demand, describeEnds()).explainMissingPair()
+            : null;
+    if (pairError != null) {
+      return pairError;
     }
     int[] working =
         findLinks(
@@ -175,9 +187,8 @@ final class RefusalAnalysis {
     long fittingMbps = 0;
     for (long refusedMbps = search.bandwidthMbps() + 1; refusedMbps - fittingMbps > 1; ) {
       long testedMbps = (fittingMbps + refusedMbps) / 2;
-      if (findEndpointShortage(testedMbps) == null
-          && planner.findBestPath(bookings, getRequirement(testedMbps))
-              instanceof PathResult.Found(int[] links)) {
+      int[] links = findEndpointShortage(testedMbps) == null ? findBestLinks(testedMbps) : null;
+      if (links != null) {
         widest = links;
         fittingMbps = testedMbps;
       } else {
@@ -205,6 +216,23 @@ final class RefusalAnalysis {
             "%s; at most %d Mbit/s fit%s"
                 .formatted(message, fittingMbps, describeLimit(fittingMbps + 1, widest, message)))
         .withDetails(details.build());
+  }
+
+  /**
+   * Returns the links of the path or the pair that a request for {@code bandwidthMbps} would get,
+   * or null.
+   */
+  private int @Nullable [] findBestLinks(long bandwidthMbps) {
+    return switch (planner.findBestPath(bookings, getRequirement(bandwidthMbps))) {
+      case PathResult.Found(int[] links) -> links;
+      case PathResult.FoundPair(int[] links, int[] standbyLinks) ->
+          Ints.concat(links, standbyLinks);
+      default -> null;
+    };
+  }
+
+  private boolean needsStandby() {
+    return search.getRequirement().needsStandby();
   }
 
   /**
@@ -257,8 +285,7 @@ final class RefusalAnalysis {
   /** Returns a path that may work and has {@code bandwidthMbps}, whatever its tables hold. */
   private int @Nullable [] findWidePath(long bandwidthMbps) {
     PathRequirement path = getRequirement(bandwidthMbps);
-    return findLinks(
-        demand.maxDelayMicros(),
+    return findRequiredLinks(
         link -> bookings.hasCapacity(link, path),
         link -> demandLinks.isRestricted(link) ? LinkState.DOWN : planner.getOptimisticState(link));
   }
@@ -281,11 +308,22 @@ final class RefusalAnalysis {
     return blockingLinks;
   }
 
+  /**
+   * Returns the links of one path within the delay bound, or of a pair if the request needs one.
+   */
+  private int @Nullable [] findRequiredLinks(
+      IntPredicate isAllowed, IntFunction<LinkState> states) {
+    if (!needsStandby()) {
+      return findLinks(demand.maxDelayMicros(), isAllowed, states);
+    }
+    PathResult.FoundPair pair =
+        planner.getStandbyPlanner().createSearch(inventory, demand, isAllowed, states).findPair();
+    return pair == null ? null : Ints.concat(pair.links(), pair.standbyLinks());
+  }
+
   private int @Nullable [] findPathAvoiding(IntSet links) {
-    return findLinks(
-        demand.maxDelayMicros(),
-        link -> !links.contains(link) && !demandLinks.isRestricted(link),
-        planner::getLinkState);
+    return findRequiredLinks(
+        link -> !links.contains(link) && !demandLinks.isRestricted(link), planner::getLinkState);
   }
 
   private int @Nullable [] findLinks(
@@ -313,9 +351,10 @@ final class RefusalAnalysis {
       return "bandwidth_mbps %d %s does not fit: %s"
           .formatted(search.bandwidthMbps(), describeEnds(), endpointShortage);
     }
-    return "bandwidth_mbps %d fits on no path %s within max_delay_us %d%s%s"
+    return "bandwidth_mbps %d fits on no %s %s within max_delay_us %d%s%s"
         .formatted(
             search.bandwidthMbps(),
+            needsStandby() ? "pair of disjoint paths" : "path",
             describeEnds(),
             demand.maxDelayMicros(),
             blockingSwitchId == null

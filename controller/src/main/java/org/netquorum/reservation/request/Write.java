@@ -337,7 +337,7 @@ final class Write implements ProposalTracker.Proposer {
     Resize resize = findResize();
     return resize == null
         ? new WriteSearch(state.getBookings(), searched, request.bandwidthMbps(), null)
-        : new WriteSearch(state.getBookings(), searched, resize.bandwidthMbps(), resize.record());
+        : new WriteSearch(state.getBookings(), searched, resize.bandwidthMbps(), resize);
   }
 
   private boolean needsSearch(@Nullable Resize resize) {
@@ -382,20 +382,19 @@ final class Write implements ProposalTracker.Proposer {
 
   private void finishSearch(SearchJob job) {
     WriteSearch search = Objects.requireNonNull(job.search);
-    ReservationRecord record = search.record();
+    Resize resize = search.resize();
     Plan plan = job.plan;
     if (plan == null && job.isLong) {
       failWrite(WriteErrors.createSearchTimeoutError());
     } else if (plan == null) {
       startSearch(search, /* isLong= */ true);
     } else if (plan.result() instanceof PathResult.StaleView
-        && (record == null
-            || !new Resize(record, search.bandwidthMbps(), request.edit()).isPathOptional())) {
+        && (resize == null || !resize.isPathOptional())) {
       waitForFreshView();
     } else {
       Inventory inventory = search.bookings().getInventory();
       int blockedSwitch =
-          record == null && !plan.candidates().isEmpty()
+          resize == null && !plan.candidates().isEmpty()
               ? dispatcher
                   .getSwitchLimits()
                   .findBlockedHop(plan.candidates().getFirst(), inventory, client)

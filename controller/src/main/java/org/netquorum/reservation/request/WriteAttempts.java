@@ -100,7 +100,7 @@ final class WriteAttempts {
   Request.Builder createAttempt(int attemptId, WriteSearch search, Plan plan) {
     Request.Builder attempt = createAttempt(attemptId, search.demand());
     switch (plan.result()) {
-      case PathResult.Found _ ->
+      case PathResult.Found _, PathResult.FoundPair _ ->
           attempt.addAllCandidates(
               request.isDryRun() ? plan.candidates().subList(0, 1) : plan.candidates());
       case PathResult.NoPath _ -> attempt.setRefusal(Refusal.newBuilder().setNoPath(true));
@@ -114,7 +114,10 @@ final class WriteAttempts {
       }
       case PathResult.StaleView _ -> {}
     }
-    if (search.record() != null) {
+    if (attempt.hasRefusal()) {
+      attempt.getRefusalBuilder().setIsOfPair(search.getRequirement().needsStandby());
+    }
+    if (search.getRecord() != null) {
       attempt.setDemand(WireValues.encodeDemand(search.demand()));
     }
     return attempt.setInventoryRevision(plan.inventoryRevision());
@@ -192,7 +195,7 @@ final class WriteAttempts {
    * must be full in it, since the search read each of them at another time.
    */
   private boolean isRefusalProved(WriteSearch search, int[] fullLinks) {
-    ReservationRecord record = search.record();
+    ReservationRecord record = search.getRecord();
     return firstAttemptSequence > 0
         && (record == null
             ? state.findRecord(request.id()) == null

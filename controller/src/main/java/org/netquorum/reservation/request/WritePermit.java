@@ -167,11 +167,12 @@ final class WritePermit {
     if (unconfirmedRecord == null) {
       return -1;
     }
-    PathVersion path = unconfirmedRecord.getCurrentPath();
-    for (int link : path == null ? new int[0] : path.links()) {
-      int target = context.state().getInventory().getTarget(link);
-      if (condition.test(target)) {
-        return target;
+    for (PathVersion path : unconfirmedRecord.listCurrentPaths()) {
+      for (int link : path.links()) {
+        int target = context.state().getInventory().getTarget(link);
+        if (condition.test(target)) {
+          return target;
+        }
       }
     }
     int source = unconfirmedRecord.demand().source();

@@ -11,7 +11,6 @@ import org.netquorum.reservation.PathPlanner.Plan;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Request;
-import org.netquorum.routing.PathResult;
 import org.netquorum.runtime.PathStage;
 
 /**
@@ -108,7 +107,7 @@ final class WriteReply {
                 request.id(),
                 demand,
                 request.bandwidthMbps(),
-                ((PathResult.Found) Objects.requireNonNull(plan).result()).links(),
+                Objects.requireNonNull(plan).candidates().getFirst(),
                 state.getInventory())
             : new ReservationView(record, state.getInventory(), record.isConfirmed());
     sendView(view, state.getLastIndex());

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.request;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,8 @@ import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.admission.PreemptiveSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.Resize;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 import org.netquorum.routing.SearchBudget;
@@ -19,10 +20,10 @@ import org.netquorum.runtime.WorkScheduler;
 /**
  * The input of one search for a write. It runs on any thread.
  *
- * @param record the reservation that is resized, or null in a reserve
+ * @param resize null in a reserve
  */
 record WriteSearch(
-    LinkBookings bookings, Demand demand, long bandwidthMbps, @Nullable ReservationRecord record) {
+    LinkBookings bookings, Demand demand, long bandwidthMbps, @Nullable Resize resize) {
   private static final int SHORT_SEARCH_SWITCH_COUNT = 512;
 
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
@@ -33,7 +34,13 @@ record WriteSearch(
   }
 
   PathRequirement getRequirement() {
-    return PathRequirement.ofRequest(demand, bandwidthMbps, record);
+    return resize == null
+        ? PathRequirement.ofRequest(demand, bandwidthMbps, null)
+        : resize.getRequirement();
+  }
+
+  @Nullable ReservationRecord getRecord() {
+    return resize == null ? null : resize.record();
   }
 
   /** Returns null if the search visits too many switches. */
@@ -70,19 +77,19 @@ record WriteSearch(
   /** The leader searches for a preemption itself, but the reply to a dry run shows this plan. */
   private PathPlanner.Plan previewPreemption(PathPlanner planner, PathPlanner.Plan refusal) {
     PathRequirement path = getRequirement();
-    int[] links =
+    Route route =
         PreemptiveSearch.mayHaveVictims(bookings, path)
-            ? PreemptiveSearch.findLinks(
+            ? PreemptiveSearch.findRoute(
                 bookings,
                 path,
-                fits -> planner.findFreshLinks(bookings, demand, fits, /* isRestoration= */ false))
+                fits -> planner.findFreshRoute(bookings, path, fits, /* isRestoration= */ false))
             : null;
-    return links == null
+    return route == null
         ? refusal
         : new PathPlanner.Plan(
             refusal.inventoryRevision(),
-            new PathResult.Found(links),
-            List.of(Route.newBuilder().addAllLinks(IntList.of(links)).build()),
+            new PathResult.Found(Routes.getLinks(route)),
+            List.of(route),
             /* blockingSwitchId= */ null);
   }
 

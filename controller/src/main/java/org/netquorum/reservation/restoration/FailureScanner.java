@@ -139,7 +139,7 @@ public final class FailureScanner implements ReservationTable.Listener {
     EncodedRecord after = change.getAfter();
     if (after == null || after.getPhase() == Phase.RELEASED) {
       removeCandidate(slot);
-    } else if (after.getPhase() == Phase.DOWN) {
+    } else if (after.getPhase() == Phase.DOWN || (after.lacksStandby() && after.isConfirmed())) {
       candidates.set(slot);
     } else if (!after.isConfirmed() && share.findNextSlot(slot) == slot) {
       ReservationRecord record = Objects.requireNonNull(change.decodeAfter());

@@ -55,26 +55,80 @@ public final class PathHealth {
     }
     int failedLink = findFailedLink(path, linkStates::getReportedState);
     if (failedLink != RestorationAction.NO_LINK) {
-      return new RestorationAction(Kind.RESTORE, DecisionCause.LINK_DOWN, failedLink);
+      return new RestorationAction(selectRepair(record), DecisionCause.LINK_DOWN, failedLink);
     }
     if (exceedsDelay(record, path)) {
-      return new RestorationAction(Kind.RESTORE, DecisionCause.DELAY_EXCEEDED);
+      return new RestorationAction(selectRepair(record), DecisionCause.DELAY_EXCEEDED);
     }
-    if (path.revision() > record.confirmedRevision()) {
-      if (record.paths().size() > 1
-          && record.paths().stream().allMatch(other -> cannotDeliver(record, other))) {
-        return new RestorationAction(Kind.EVICT, DecisionCause.SWITCH_FAULT);
-      }
+    boolean isConfirmed = record.isPathConfirmed(/* isStandby= */ false);
+    if (!isConfirmed
+        && record.paths().size() > 1
+        && record.paths().stream().allMatch(other -> cannotDeliver(record, other))) {
+      return new RestorationAction(Kind.EVICT, DecisionCause.SWITCH_FAULT);
+    }
+    PathVersion standby = record.getStandbyPath();
+    RestorationAction replacement =
+        standby == null ? RestorationAction.NONE : checkStandby(record, standby);
+    if (replacement.kind() != Kind.NONE) {
+      return replacement;
+    }
+    if (!isConfirmed) {
       int blockedLink = findLink(path, link -> preventsInstallation(record, link));
       if (blockedLink != RestorationAction.NO_LINK) {
         return new RestorationAction(Kind.MOVE, DecisionCause.SWITCH_FAULT, blockedLink);
       }
     }
-    int suspectLink =
-        findLink(path, link -> linkStates.getReportedState(link) == LinkState.SUSPECT);
-    return suspectLink == RestorationAction.NO_LINK
+    int suspectLink = findSuspectLink(path);
+    if (suspectLink != RestorationAction.NO_LINK) {
+      return new RestorationAction(Kind.MOVE, DecisionCause.LINK_SUSPECT, suspectLink);
+    }
+    // The rules of a new standby path must not delay the change before it.
+    return standby == null && record.demand().isProtected() && record.isConfirmed()
+        ? new RestorationAction(Kind.PROTECT, DecisionCause.PROTECTION)
+        : RestorationAction.NONE;
+  }
+
+  private Kind selectRepair(ReservationRecord record) {
+    PathVersion standby = record.getStandbyPath();
+    return standby != null
+            && record.isPathConfirmed(/* isStandby= */ true)
+            && findFailedLink(standby, linkStates::getReportedState) == RestorationAction.NO_LINK
+            && !exceedsDelay(record, standby)
+        ? Kind.PROMOTE
+        : Kind.RESTORE;
+  }
+
+  /**
+   * Unlike a primary path, a standby path that cannot be installed is retired even without a
+   * replacement.
+   */
+  private RestorationAction checkStandby(ReservationRecord record, PathVersion standby) {
+    int link = findFailedLink(standby, linkStates::getReportedState);
+    if (link != RestorationAction.NO_LINK) {
+      return new RestorationAction(Kind.PROTECT, DecisionCause.LINK_DOWN, link);
+    }
+    if (exceedsDelay(record, standby)) {
+      return new RestorationAction(Kind.PROTECT, DecisionCause.DELAY_EXCEEDED);
+    }
+    link = findSuspectLink(standby);
+    if (link != RestorationAction.NO_LINK) {
+      return new RestorationAction(Kind.PROTECT, DecisionCause.LINK_SUSPECT, link);
+    }
+    link =
+        record.isPathConfirmed(/* isStandby= */ true)
+            ? RestorationAction.NO_LINK
+            : findLink(
+                standby,
+                hop ->
+                    preventsInstallation(record, hop)
+                        || bookings.get().isOverbooked(getInventory().getTarget(hop)));
+    return link == RestorationAction.NO_LINK
         ? RestorationAction.NONE
-        : new RestorationAction(Kind.MOVE, DecisionCause.LINK_SUSPECT, suspectLink);
+        : new RestorationAction(Kind.PROTECT, DecisionCause.SWITCH_FAULT, link);
+  }
+
+  private int findSuspectLink(PathVersion path) {
+    return findLink(path, link -> linkStates.getReportedState(link) == LinkState.SUSPECT);
   }
 
   void addIncompletePath(int slot, long pathRevision, long nowNanos) {

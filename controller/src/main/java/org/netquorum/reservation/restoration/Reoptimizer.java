@@ -15,6 +15,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Route;
 
 /**
@@ -28,7 +29,8 @@ import org.netquorum.reservation.wire.Route;
  * </ul>
  *
  * <p>No move enters a drain, and all but the last kind lower the triple of drains, delay and hops,
- * so paths cannot oscillate. See journal/drains-and-reoptimization.md.
+ * so paths cannot oscillate. A protected record compares its primary path first, and then its
+ * standby path. See journal/drains-and-reoptimization.md.
  */
 final class Reoptimizer {
   static final long PERIOD_NANOS = 250_000_000L;
@@ -159,7 +161,7 @@ final class Reoptimizer {
 
   boolean isImprovement(ReservationRecord record, Route route) {
     PathVersion path = record.getCurrentPath();
-    int[] links = route.getLinksList().stream().mapToInt(Integer::intValue).toArray();
+    int[] links = Routes.getLinks(route);
     Drains drains = state.getInventory().getDrains();
     if (path == null || drains.crossesFurtherDrain(links, path.links())) {
       return false;
@@ -173,17 +175,29 @@ final class Reoptimizer {
     boolean mustMove =
         drains.crossesFurtherDrain(path.links(), links)
             || Arrays.stream(path.links()).anyMatch(demandLinks::isUnsuitable);
-    if (!mustMove && !isClearlyBetter(links, path.links())) {
+    int[] standbyLinks = Routes.getStandbyLinks(route);
+    int[] currentStandbyLinks = Routes.getStandbyLinks(record);
+    mustMove |= demandLinks.rejectsStandby(record);
+    boolean hasBetterStandby =
+        standbyLinks.length > 0
+            && Arrays.equals(links, path.links())
+            && isClearlyBetter(standbyLinks, currentStandbyLinks);
+    if (!mustMove && !hasBetterStandby && !isClearlyBetter(links, path.links())) {
       return false;
     }
     // The move can lose a race, free a link that another path needs, or have to wait.
     sweep.requestSweep(nowNanos);
     return record.isConfirmed()
-        && pathHealth.isStable(route)
+        && (Arrays.equals(links, path.links()) || pathHealth.isStable(route))
         && (mustMove
-            || Arrays.stream(links)
-                .filter(recentlyFailedLinks::containsLink)
-                .allMatch(link -> Ints.contains(path.links(), link)));
+            || (avoidsRecentFailures(links, path.links())
+                && avoidsRecentFailures(standbyLinks, record.getCurrentLinks())));
+  }
+
+  private boolean avoidsRecentFailures(int[] links, int[] currentLinks) {
+    return Arrays.stream(links)
+        .filter(recentlyFailedLinks::containsLink)
+        .allMatch(link -> Ints.contains(currentLinks, link));
   }
 
   private boolean isClearlyBetter(int[] links, int[] currentLinks) {
@@ -202,8 +216,8 @@ final class Reoptimizer {
       return null;
     }
     remainingMoveCount--;
-    PathVersion path = record.getCurrentPath();
-    return path != null && state.getInventory().getDrains().crossesDrain(path.links())
+    Drains drains = state.getInventory().getDrains();
+    return record.listCurrentPaths().stream().anyMatch(path -> drains.crossesDrain(path.links()))
         ? DecisionCause.DRAIN
         : DecisionCause.REOPTIMIZATION;
   }

@@ -13,6 +13,10 @@ record RestorationAction(Kind kind, DecisionCause cause, int link) {
 
   enum Kind {
     NONE,
+    /** The path is broken, and the confirmed standby path is not. Promote that without a search. */
+    PROMOTE,
+    /** The standby path is missing or broken. Find a new one, or else retire it. */
+    PROTECT,
     /** The path is broken. Move the record, or else mark it down. */
     RESTORE,
     /**
@@ -28,5 +32,9 @@ record RestorationAction(Kind kind, DecisionCause cause, int link) {
 
   RestorationAction(Kind kind, DecisionCause cause) {
     this(kind, cause, NO_LINK);
+  }
+
+  boolean concernsPrimaryPath() {
+    return kind != Kind.NONE && kind != Kind.PROTECT;
   }
 }

@@ -5,10 +5,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.StandbyPlanner;
 import org.netquorum.reservation.admission.PreemptiveSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -59,6 +62,14 @@ final class RestorationPlanner {
     }
   }
 
+  /** Why the records of a batch need a search. */
+  enum Purpose {
+    RESTORATION,
+    RETRY,
+    PROTECTION,
+    IMPROVEMENT
+  }
+
   private final Scheduler scheduler;
   private final PathPlanner planner;
 
@@ -74,14 +85,14 @@ final class RestorationPlanner {
   }
 
   /**
-   * Plans the first of {@code records}, and as many others as fit the time of a batch. With {@code
-   * isRetry}, no plan has {@code mayHavePath}.
+   * Plans the first of {@code records}, and as many others as fit the time of a batch. Only those
+   * of a {@code RESTORATION} can have {@code mayHavePath}.
    */
   List<Plan> planBatch(
       LinkBookings bookings,
       List<ReservationRecord> records,
       int controllerCount,
-      boolean isRetry) {
+      Purpose purpose) {
     long startNanos = scheduler.getNanos();
     if (startNanos >= contentionExpiryNanos) {
       contentionExpiryNanos = startNanos + CONTENTION_WINDOW_NANOS;
@@ -89,17 +100,44 @@ final class RestorationPlanner {
     }
     List<Plan> plans = new ArrayList<>();
     do {
-      plans.add(planRecord(bookings, records.get(plans.size()), controllerCount, isRetry));
+      ReservationRecord record = records.get(plans.size());
+      List<Route> pairs = planPairs(bookings, record, purpose);
+      plans.add(
+          pairs == null
+              ? planRecord(
+                  bookings, record, controllerCount, /* isRetry= */ purpose != Purpose.RESTORATION)
+              : new Plan(record, pairs, /* mayHavePath= */ false));
     } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < BATCH_NANOS);
     return plans;
+  }
+
+  /**
+   * Returns null if the primary path comes first, so that the record needs the search for one path.
+   */
+  private @Nullable List<Route> planPairs(
+      LinkBookings bookings, ReservationRecord record, Purpose purpose) {
+    StandbyPlanner standbys = planner.getStandbyPlanner();
+    if (purpose == Purpose.PROTECTION) {
+      return standbys.planProtection(bookings, record);
+    }
+    if (purpose != Purpose.IMPROVEMENT || record.getStandbyPath() == null) {
+      return null;
+    }
+    DemandLinks links = planner.getDemandLinks(bookings.getInventory(), record.demand());
+    if (links.isRestricted(record.paths().getLast())) {
+      return null;
+    }
+    return links.rejectsStandby(record)
+        ? standbys.planProtection(bookings, record)
+        : standbys.planBestPair(bookings, record);
   }
 
   private boolean fitsAfterPreemption(LinkBookings bookings, ReservationRecord record) {
     PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
     return PreemptiveSearch.mayHaveVictims(bookings, path)
-        && planner.findFreshLinks(
+        && planner.findFreshRoute(
                 bookings,
-                record.demand(),
+                path,
                 link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1),
                 /* isRestoration= */ true)
             != null;

@@ -1,9 +1,11 @@
 package org.netquorum.reservation.restoration;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,10 +31,12 @@ import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.restoration.RestorationAction.Kind;
 import org.netquorum.reservation.restoration.RestorationPlanner.Plan;
+import org.netquorum.reservation.restoration.RestorationPlanner.Purpose;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.runtime.ClientId;
@@ -64,6 +68,7 @@ public final class Restorer
   /** Above the longest time between two reports of one missing rule. */
   private static final long MISSING_RULE_TIMEOUT_NANOS = 3_500_000_000L;
 
+  private static final long PROTECTION_PERIOD_NANOS = 1_000_000_000L;
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
 
@@ -82,6 +87,17 @@ public final class Restorer
 
   /** Records whose current path is broken. */
   private final PlanningQueue brokenRecords;
+
+  /** Records whose standby path is missing or broken. */
+  private final PlanningQueue unprotectedRecords;
+
+  /** The slots that have entered that queue in this period, and stay out of it until the next. */
+  private final BitSet protectionAttempts = new BitSet();
+
+  /**
+   * The slots of the next proposal of promotions, which wait for neither a search nor the window.
+   */
+  private final IntLinkedOpenHashSet promotedSlots = new IntLinkedOpenHashSet();
 
   /** Records with any other action. */
   private final PlanningQueue retriedRecords;
@@ -126,13 +142,19 @@ public final class Restorer
     reoptimizer = new Reoptimizer(state, pathHealth, stateLimit::isNearlyFull);
     brokenRecords =
         new PlanningQueue(
-            planner, /* isRetry= */ false, pathHealth::needsPath, this::proposeRestorations);
+            planner, Purpose.RESTORATION, this::needsPrimaryPath, this::proposeRestorations);
     retriedRecords =
         new PlanningQueue(
-            planner, /* isRetry= */ true, pathHealth::needsPath, this::proposeRestorations);
+            planner, Purpose.RETRY, this::needsPrimaryPath, this::proposeRestorations);
+    unprotectedRecords =
+        new PlanningQueue(
+            planner,
+            Purpose.PROTECTION,
+            record -> pathHealth.selectAction(record).kind() == Kind.PROTECT,
+            this::proposeStandbys);
     reoptimizedRecords =
         new PlanningQueue(
-            planner, /* isRetry= */ true, pathHealth::canReoptimize, this::proposeImprovements);
+            planner, Purpose.IMPROVEMENT, pathHealth::canReoptimize, this::proposeImprovements);
     scanner = createScanner.apply(this);
 
     window =
@@ -148,6 +170,11 @@ public final class Restorer
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
     scheduler.repeat(Reoptimizer.PERIOD_NANOS, this::selectReoptimizations);
+    scheduler.repeat(PROTECTION_PERIOD_NANOS, protectionAttempts::clear);
+  }
+
+  private boolean needsPrimaryPath(ReservationRecord record) {
+    return pathHealth.selectAction(record).concernsPrimaryPath();
   }
 
   private void selectReoptimizations() {
@@ -169,11 +196,24 @@ public final class Restorer
       // Records with the same failed link, or else the same source, tend to fail alike.
       int group =
           action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
-      (action.kind() == Kind.RESTORE ? brokenRecords : retriedRecords)
-          .slots.addSlot(
-              action.kind() == Kind.RESTORE ? record.demand().options().priority() : 0,
-              group,
-              record.slot());
+      int slot = record.slot();
+      int priority = record.demand().options().priority();
+      switch (action.kind()) {
+        case PROMOTE -> {
+          if (promotedSlots.isEmpty()) {
+            scheduler.execute(this::proposePromotions);
+          }
+          promotedSlots.add(slot);
+        }
+        case PROTECT -> {
+          if (!protectionAttempts.get(slot)) {
+            protectionAttempts.set(slot);
+            unprotectedRecords.slots.addSlot(priority, group, slot);
+          }
+        }
+        case RESTORE -> brokenRecords.slots.addSlot(priority, group, slot);
+        default -> retriedRecords.slots.addSlot(/* priority= */ 0, group, slot);
+      }
       requestBatches();
     }
   }
@@ -246,6 +286,7 @@ public final class Restorer
     brokenRecords.requestBatch();
     if (!brokenRecords.hasSlots()) {
       retriedRecords.requestBatch();
+      unprotectedRecords.requestBatch();
       reoptimizedRecords.requestBatch();
     }
   }
@@ -254,6 +295,7 @@ public final class Restorer
   private final class PlanningQueue implements Job {
     final FairSlotQueue slots = new FairSlotQueue();
     private final RestorationPlanner planner;
+    private final Purpose purpose;
     private final boolean isRetry;
     private final Predicate<ReservationRecord> needsSearch;
 
@@ -276,12 +318,13 @@ public final class Restorer
 
     PlanningQueue(
         PathPlanner pathPlanner,
-        boolean isRetry,
+        Purpose purpose,
         Predicate<ReservationRecord> needsSearch,
         BiConsumer<Long, List<Plan>> onPlanned) {
       this.needsSearch = needsSearch;
       this.onPlanned = onPlanned;
-      this.isRetry = isRetry;
+      this.purpose = purpose;
+      isRetry = purpose != Purpose.RESTORATION;
       planner = new RestorationPlanner(scheduler, pathPlanner);
       workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
     }
@@ -324,7 +367,7 @@ public final class Restorer
 
     @Override
     public void run() {
-      plans = planner.planBatch(bookings, records, controllerCount, isRetry);
+      plans = planner.planBatch(bookings, records, controllerCount, purpose);
     }
 
     @Override
@@ -332,7 +375,9 @@ public final class Restorer
       plans = plans.stream().map(Restorer.this::removeOversizedCandidates).toList();
       long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
       workClass =
-          equals(reoptimizedRecords) || (isRetry && 2 * failureCount >= plans.size())
+          purpose == Purpose.IMPROVEMENT
+                  || purpose == Purpose.PROTECTION
+                  || (isRetry && 2 * failureCount >= plans.size())
               ? WorkClass.BACKGROUND
               : WorkClass.RESTORATION;
       records
@@ -398,7 +443,7 @@ public final class Restorer
         }
         yield reason == DownReason.NONE || record.downReason().implies(reason) ? null : reason;
       }
-      case MOVE, NONE -> null;
+      case MOVE, PROMOTE, PROTECT, NONE -> null;
     };
   }
 
@@ -412,11 +457,16 @@ public final class Restorer
         && waits.recordFailedSearch(plan.record(), scheduler.getNanos());
   }
 
-  /** A broken path whose replacements do not fit waits, since moves in progress free memory. */
+  /**
+   * A broken path whose replacements do not fit waits, since moves in progress free memory. The
+   * leader alone checks a record with a standby path, which may need no new one.
+   */
   private Plan removeOversizedCandidates(Plan plan) {
     ReservationRecord record = plan.record();
     Plan fitting =
-        plan.filterCandidates(route -> stateLimit.canAddPath(record, route.getLinksCount()));
+        plan.filterCandidates(route ->
+            record.getStandbyPath() != null
+                || stateLimit.canAddPath(record, route.getLinksCount()));
     return fitting.candidates().isEmpty() && !plan.candidates().isEmpty()
         ? new Plan(record, List.of(), pathHealth.selectAction(record).kind() == Kind.RESTORE)
         : fitting;
@@ -437,6 +487,38 @@ public final class Restorer
     proposeChanges(inventoryRevision, changes);
   }
 
+  private void proposePromotions() {
+    List<Restore.Change> changes = new ArrayList<>();
+    while (!promotedSlots.isEmpty()) {
+      ReservationRecord record = state.getRecord(promotedSlots.removeFirstInt());
+      RestorationAction action =
+          record == null ? RestorationAction.NONE : pathHealth.selectAction(record);
+      if (record != null && action.kind() == Kind.PROMOTE && log.isReady()) {
+        changes.add(
+            startChange(record, action)
+                .addCandidates(Routes.createRoute(Routes.getStandbyLinks(record)))
+                .build());
+      }
+    }
+    Lists.partition(changes, BATCH_SIZE)
+        .forEach(batch -> proposeChanges(state.getInventory().getRevision(), batch));
+  }
+
+  private void proposeStandbys(long inventoryRevision, List<Plan> plans) {
+    List<Restore.Change> changes = new ArrayList<>();
+    for (Plan plan : plans) {
+      RestorationAction action = pathHealth.selectAction(plan.record());
+      if (action.kind() == Kind.PROTECT && !plan.candidates().isEmpty()) {
+        changes.add(
+            startChange(plan.record(), action)
+                .setChangesStandby(true)
+                .addAllCandidates(plan.candidates())
+                .build());
+      }
+    }
+    proposeChanges(inventoryRevision, changes);
+  }
+
   private void proposeRestorations(long inventoryRevision, List<Plan> plans) {
     proposeChanges(
         inventoryRevision,
@@ -447,13 +529,10 @@ public final class Restorer
   private Restore.@Nullable Change createChange(Plan plan) {
     ReservationRecord record = plan.record();
     RestorationAction action = pathHealth.selectAction(record);
-    if (action.kind() == Kind.NONE || waitsForFlappingLink(plan)) {
+    if (!action.concernsPrimaryPath() || waitsForFlappingLink(plan)) {
       return null;
     }
-    Restore.Change.Builder change = startChange(record, action.cause());
-    if (action.link() != RestorationAction.NO_LINK) {
-      change.setCauseLink(action.link());
-    }
+    Restore.Change.Builder change = startChange(record, action);
     boolean isEviction = action.kind() == Kind.EVICT;
     if (!plan.candidates().isEmpty() && !(isEviction && pathHealth.hasOverbookedEndpoint(record))) {
       return change.addAllCandidates(plan.candidates()).build();
@@ -469,11 +548,21 @@ public final class Restorer
             .build();
   }
 
+  private static Restore.Change.Builder startChange(
+      ReservationRecord record, RestorationAction action) {
+    Restore.Change.Builder change = startChange(record, action.cause());
+    return action.link() == RestorationAction.NO_LINK ? change : change.setCauseLink(action.link());
+  }
+
   private static Restore.Change.Builder startChange(ReservationRecord record, DecisionCause cause) {
-    return Restore.Change.newBuilder()
-        .setSlot(record.slot())
-        .setExpectedRevision(record.revision())
-        .setCause(cause.ordinal());
+    Restore.Change.Builder change =
+        Restore.Change.newBuilder()
+            .setSlot(record.slot())
+            .setExpectedRevision(record.revision())
+            .setCause(cause.ordinal());
+    return record.getStandbyPath() == null
+        ? change
+        : change.setExpectedFirstLink(record.getFirstLink());
   }
 
   private void proposeChanges(long inventoryRevision, List<Restore.Change> changes) {

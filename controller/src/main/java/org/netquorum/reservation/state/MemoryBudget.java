@@ -51,6 +51,15 @@ public record MemoryBudget(long heapBytes) {
     return computeUsedBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
   }
 
+  /**
+   * Returns whether {@code record} may get a standby path that replaces none. It counts as an
+   * addition.
+   */
+  public boolean canAddStandby(ReplicaState state, ReservationRecord record, int hopCount) {
+    return record.demand().getDirectionCount() * StateSize.HOP_BYTES * hopCount
+        <= computeFreeBytes(state);
+  }
+
   /** Returns whether a path may get segments. They never take the room of longer paths. */
   public boolean canAddSharedRules(ReplicaState state) {
     return computeSharedRuleBytes(state) == 0 || computeFreeBytes(state) > 0;

@@ -12,15 +12,21 @@ import org.netquorum.model.ReservationRecord;
  *
  * @param heldPaths the forward paths that its reservation already books
  * @param mayUseHeadroom whether it may take the table entries that are kept for moves
+ * @param needsStandby whether only two disjoint paths meet it
+ * @param preferredPaths the current paths, of which such a pair keeps the first that has a partner
  */
 public record PathRequirement(
     Demand demand,
     long bandwidthMbps,
     List<PathVersion> heldPaths,
     List<PathVersion> heldReversePaths,
-    boolean mayUseHeadroom) {
+    boolean mayUseHeadroom,
+    boolean needsStandby,
+    List<PathVersion> preferredPaths) {
+
   /**
-   * Returns the requirement of a reserve or resize, which is a move if it replaces a path.
+   * Returns the requirement of a reserve, or that of one path of a resize, which is a move if it
+   * replaces a path.
    *
    * @param record null in a reserve
    */
@@ -31,7 +37,13 @@ public record PathRequirement(
     List<PathVersion> reversePaths =
         record == null ? List.of() : record.listHeldPaths(/* isReverse= */ true);
     return new PathRequirement(
-        demand, bandwidthMbps, paths, reversePaths, !paths.isEmpty() || !reversePaths.isEmpty());
+        demand,
+        bandwidthMbps,
+        paths,
+        reversePaths,
+        !paths.isEmpty() || !reversePaths.isEmpty(),
+        /* needsStandby= */ record == null && demand.isProtected(),
+        List.of());
   }
 
   public static PathRequirement ofMove(ReservationRecord record, long bandwidthMbps) {
@@ -40,12 +52,33 @@ public record PathRequirement(
         bandwidthMbps,
         record.listHeldPaths(/* isReverse= */ false),
         record.listHeldPaths(/* isReverse= */ true),
-        /* mayUseHeadroom= */ true);
+        /* mayUseHeadroom= */ true,
+        /* needsStandby= */ false,
+        List.of());
+  }
+
+  /** A standby path that replaces none keeps its table entries, so it may use no headroom. */
+  public static PathRequirement ofPair(
+      ReservationRecord record, long bandwidthMbps, List<PathVersion> preferredPaths) {
+    return new PathRequirement(
+        record.demand(),
+        bandwidthMbps,
+        record.listHeldPaths(/* isReverse= */ false),
+        record.listHeldPaths(/* isReverse= */ true),
+        /* mayUseHeadroom= */ record.getStandbyPath() != null,
+        /* needsStandby= */ true,
+        preferredPaths);
   }
 
   public PathRequirement withBandwidth(long newBandwidthMbps) {
     return new PathRequirement(
-        demand, newBandwidthMbps, heldPaths, heldReversePaths, mayUseHeadroom);
+        demand,
+        newBandwidthMbps,
+        heldPaths,
+        heldReversePaths,
+        mayUseHeadroom,
+        needsStandby,
+        preferredPaths);
   }
 
   public int getPriority() {

@@ -80,6 +80,9 @@ public final class WireValues {
     StoredEdit.Builder stored = StoredEdit.newBuilder().setReroutes(edit.reroutes());
     Optional.ofNullable(edit.maxDelayMicros()).ifPresent(stored::setMaxDelayMicros);
     Optional.ofNullable(edit.priority()).ifPresent(stored::setPriority);
+    Optional.ofNullable(edit.protection())
+        .ifPresent(
+            protection -> stored.setIsProtected(protection == DemandOptions.Protection.STANDBY));
     Optional.ofNullable(edit.description()).ifPresent(stored::setDescription);
     Optional.ofNullable(edit.exclusions())
         .map(exclusions -> encodeOptions(DemandOptions.DEFAULT.withExclusions(exclusions)))
@@ -91,6 +94,11 @@ public final class WireValues {
     return new DemandEdit(
         stored.hasMaxDelayMicros() ? stored.getMaxDelayMicros() : null,
         stored.hasPriority() ? stored.getPriority() : null,
+        stored.hasIsProtected()
+            ? (stored.getIsProtected()
+                ? DemandOptions.Protection.STANDBY
+                : DemandOptions.Protection.NONE)
+            : null,
         stored.hasExclusions() ? decodeOptions(stored.getExclusions()).exclusions() : null,
         stored.hasDescription() ? stored.getDescription() : null,
         stored.getReroutes());

@@ -3,9 +3,11 @@ package org.netquorum.server.service;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Exclusions;
 import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.Protection;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.ReservationState;
@@ -36,6 +38,16 @@ final class RequestParser {
     Arguments.checkName("source", request.getSource());
     Arguments.checkName("destination", request.getDestination());
     long maxDelayMicros = checkDelay(request.getMaxDelayUs());
+    DemandOptions.Protection protection =
+        Objects.requireNonNullElse(
+            parseProtection(request.getProtection(), request.getProtectionValue()),
+            DemandOptions.Protection.NONE);
+    if (protection == DemandOptions.Protection.STANDBY
+        && request.getSource().equals(request.getDestination())) {
+      throw Arguments.createError(
+          "protection STANDBY needs two switches, but source and destination are both \"%s\""
+              .formatted(request.getSource()));
+    }
     WriteRequest.Endpoints endpoints =
         new WriteRequest.Endpoints(
             request.getSource(),
@@ -46,6 +58,7 @@ final class RequestParser {
                 .withService(request.getBidirectional(), MatchParser.parsePayload(request))
                 .withExclusions(parseExclusions(request.getExclude()))
                 .withAllowOverlap(request.getAllowOverlap())
+                .withProtection(protection)
                 .withPriority(
                     request.hasPriority()
                         ? parsePriority(request.getPriority())
@@ -68,6 +81,7 @@ final class RequestParser {
         new DemandEdit(
             request.hasMaxDelayUs() ? checkDelay(request.getMaxDelayUs()) : null,
             request.hasPriority() ? parsePriority(request.getPriority()) : null,
+            parseProtection(request.getProtection(), request.getProtectionValue()),
             request.hasExclude() ? parseExclusions(request.getExclude()) : null,
             request.hasDescription() ? parseDescription(request.getDescriptionBytes()) : null,
             /* reroutes= */ false);
@@ -131,6 +145,17 @@ final class RequestParser {
         state,
         request.getSwitch().isEmpty() ? "" : Arguments.checkName("switch", request.getSwitch()),
         request.getPort());
+  }
+
+  private static DemandOptions.@Nullable Protection parseProtection(
+      Protection protection, int number) {
+    return switch (protection) {
+      case PROTECTION_UNSPECIFIED -> null;
+      case NONE -> DemandOptions.Protection.NONE;
+      case STANDBY -> DemandOptions.Protection.STANDBY;
+      case UNRECOGNIZED ->
+          throw Arguments.createError("protection " + number + " must be NONE or STANDBY");
+    };
   }
 
   private static int parsePriority(int priority) {

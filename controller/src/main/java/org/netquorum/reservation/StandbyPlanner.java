@@ -1,0 +1,244 @@
+package org.netquorum.reservation;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.Routes;
+import org.netquorum.reservation.state.SwitchShortage;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.PairSearch;
+import org.netquorum.routing.PathFinder;
+import org.netquorum.routing.PathQuery;
+import org.netquorum.routing.PathResult;
+import org.netquorum.routing.PathResult.FoundPair;
+import org.netquorum.routing.SearchBudget;
+
+/**
+ * Finds the two paths of protected reservations. A pair uses no drained link. Callable from any
+ * thread.
+ */
+public final class StandbyPlanner {
+  /** Bounds a search that no request waits for, to about this many shortest path searches. */
+  private static final int BACKGROUND_CHECK_COUNT = 2048;
+
+  private final Function<Inventory, PathFinder> pathFinders;
+  private final LinkStateTable linkStates;
+  private final AvoidedSwitches avoidedSwitches;
+
+  StandbyPlanner(
+      Function<Inventory, PathFinder> pathFinders,
+      LinkStateTable linkStates,
+      AvoidedSwitches avoidedSwitches) {
+    this.pathFinders = pathFinders;
+    this.linkStates = linkStates;
+    this.avoidedSwitches = avoidedSwitches;
+  }
+
+  /** Returns the pair of a request, or the reason why there is none, as for a single path. */
+  PathResult findBestPair(LinkBookings bookings, PathRequirement path) {
+    boolean wasCurrent = linkStates.isCurrent();
+    IntFunction<LinkState> view =
+        getDemandLinks(bookings, path.demand()).getRequestView()::getState;
+    boolean[] metUncertain = {false};
+    IntFunction<LinkState> fresh =
+        link -> {
+          LinkState state = view.apply(link);
+          metUncertain[0] |= state.isUncertain();
+          return state;
+        };
+    IntFunction<LinkState> optimistic =
+        link -> {
+          LinkState state = view.apply(link);
+          return state.isUncertain() ? LinkState.UP : state;
+        };
+    IntSet fullLinks = new IntLinkedOpenHashSet();
+    IntPredicate fits =
+        link -> {
+          boolean canAddPath = bookings.canAddPath(link, path);
+          if (!canAddPath) {
+            fullLinks.add(link);
+          }
+          return canAddPath;
+        };
+    FoundPair pair = findPair(bookings, path, fits, fresh);
+    if (pair != null) {
+      return pair;
+    }
+    Inventory inventory = bookings.getInventory();
+    PathResult refusal;
+    if (!wasCurrent || (metUncertain[0] && findPair(bookings, path, fits, optimistic) != null)) {
+      refusal = new PathResult.StaleView();
+    } else if (fullLinks.isEmpty() && avoidedSwitches.getSwitches(inventory).isEmpty()) {
+      refusal = new PathResult.NoPath();
+    } else if (createSearch(inventory, path.demand(), _ -> true, fresh).findPair() != null) {
+      refusal = new PathResult.NoCapacity(fullLinks.toIntArray());
+    } else {
+      refusal =
+          metUncertain[0]
+                  && createSearch(inventory, path.demand(), _ -> true, optimistic).findPair()
+                      != null
+              ? new PathResult.StaleView()
+              : new PathResult.NoPath();
+    }
+    return linkStates.isCurrent() ? refusal : new PathResult.StaleView();
+  }
+
+  /** Returns the best pair across fresh links that {@code fits} accepts, or null. */
+  @Nullable Route findFreshRoute(LinkBookings bookings, PathRequirement path, IntPredicate fits) {
+    return toRoute(
+        findPair(
+            bookings,
+            path,
+            fits,
+            getDemandLinks(bookings, path.demand()).getRequestView()::getState));
+  }
+
+  /**
+   * Returns the promotion of the standby path of {@code record}, or null unless that is confirmed
+   * and stable.
+   */
+  @Nullable Route findPromotion(LinkBookings bookings, ReservationRecord record) {
+    PathVersion standby = record.getStandbyPath();
+    return standby != null
+            && record.isPathConfirmed(/* isStandby= */ true)
+            && isUsable(
+                bookings.getInventory(),
+                record.demand(),
+                standby,
+                _ -> true,
+                getStableStates(bookings, record.demand()))
+        ? Routes.createRoute(standby.links())
+        : null;
+  }
+
+  /**
+   * Returns the candidates for an active {@code record} whose standby path is missing or must go.
+   * The primary path moves only if it has no partner. The last candidate retires the standby path.
+   */
+  public List<Route> planProtection(LinkBookings bookings, ReservationRecord record) {
+    PathVersion primary = Objects.requireNonNull(record.getCurrentPath());
+    Route pair = findBackgroundRoute(bookings, record, List.of(primary));
+    if (pair != null && Routes.isCurrentRoute(record, pair)) {
+      return List.of();
+    }
+    List<Route> candidates = new ArrayList<>(2);
+    if (pair != null) {
+      candidates.add(pair);
+    }
+    if (record.getStandbyPath() != null) {
+      candidates.add(Routes.createRoute(primary.links()));
+    }
+    return candidates;
+  }
+
+  /** Returns the best pair for {@code record}, whatever its current paths, or nothing. */
+  public List<Route> planBestPair(LinkBookings bookings, ReservationRecord record) {
+    Route pair = findBackgroundRoute(bookings, record, List.of());
+    return pair == null ? List.of() : List.of(pair);
+  }
+
+  /** Returns a search that knows no restrictions besides its arguments. */
+  public PairSearch createSearch(
+      Inventory inventory, Demand demand, IntPredicate fits, IntFunction<LinkState> states) {
+    return new PairSearch(
+        pathFinders.apply(inventory),
+        inventory,
+        new PathQuery(demand.source(), demand.destination(), demand.maxDelayMicros(), fits),
+        states);
+  }
+
+  private @Nullable Route findBackgroundRoute(
+      LinkBookings bookings, ReservationRecord record, List<PathVersion> preferredPaths) {
+    Demand demand = record.demand();
+    if (!record.canAddPath()
+        || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null
+        || avoidedSwitches.getSwitches(bookings.getInventory()).get(demand.destination())
+        || bookings.isOverbooked(demand.destination())) {
+      return null;
+    }
+    PathRequirement path = PathRequirement.ofPair(record, record.bandwidthMbps(), preferredPaths);
+    int[] checkCount = {0};
+    return SearchBudget.<@Nullable Route>runWithinBudget(
+        () -> ++checkCount[0] > BACKGROUND_CHECK_COUNT,
+        () ->
+            toRoute(
+                findPair(
+                    bookings,
+                    path,
+                    link -> bookings.canAddPath(link, path),
+                    getStableStates(bookings, demand))));
+  }
+
+  private @Nullable FoundPair findPair(
+      LinkBookings bookings,
+      PathRequirement path,
+      IntPredicate fits,
+      IntFunction<LinkState> states) {
+    Inventory inventory = bookings.getInventory();
+    Demand demand = path.demand();
+    IntPredicate isAvoided = avoidedSwitches.createLinkTest(inventory, demand.destination());
+    PairSearch search = createSearch(inventory, demand, isAvoided.negate().and(fits), states);
+    for (PathVersion preferred : path.preferredPaths()) {
+      // A path that stays needs no label or table entry.
+      int[] partner =
+          isUsable(
+                  inventory,
+                  demand,
+                  preferred,
+                  link -> bookings.hasCapacity(link, path) || fits.test(link),
+                  states)
+              ? search.findPartner(preferred.links())
+              : null;
+      if (partner != null) {
+        return new FoundPair(preferred.links(), partner);
+      }
+    }
+    return search.findPair();
+  }
+
+  private boolean isUsable(
+      Inventory inventory,
+      Demand demand,
+      PathVersion path,
+      IntPredicate fits,
+      IntFunction<LinkState> states) {
+    IntPredicate isAvoided = avoidedSwitches.createLinkTest(inventory, demand.destination());
+    return inventory.getPathDelayMicros(path.links()) <= demand.maxDelayMicros()
+        && Arrays.stream(path.links())
+            .allMatch(link -> {
+              LinkState state = inventory.isLinkRemoved(link) ? LinkState.DOWN : states.apply(link);
+              return (state == LinkState.UP || state == LinkState.DAMPED)
+                  && !isAvoided.test(link)
+                  && fits.test(link);
+            });
+  }
+
+  /** A standby path across a flapping link would be replaced at each flap. */
+  private IntFunction<LinkState> getStableStates(LinkBookings bookings, Demand demand) {
+    LinkStateTable view = getDemandLinks(bookings, demand).getRequestView();
+    return link -> view.getState(link) == LinkState.UP ? LinkState.UP : LinkState.DOWN;
+  }
+
+  private DemandLinks getDemandLinks(LinkBookings bookings, Demand demand) {
+    return new DemandLinks(linkStates, bookings.getInventory(), demand);
+  }
+
+  private static @Nullable Route toRoute(@Nullable FoundPair pair) {
+    return pair == null ? null : Routes.createRoute(pair.links(), pair.standbyLinks());
+  }
+}
