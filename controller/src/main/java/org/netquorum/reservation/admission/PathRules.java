@@ -56,7 +56,7 @@ final class PathRules {
     IntPredicate fits =
         request.getDryRun() && PreemptiveSearch.mayHaveVictims(bookings, path)
             ? link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)
-            : link -> bookings.canAddPath(link, path);
+            : createFitTest(path);
     PathChange change = null;
     for (int index = 0; change == null && index < request.getCandidatesCount(); index++) {
       change = checkRoute(/* record= */ null, request.getCandidates(index), path, fits);
@@ -119,7 +119,7 @@ final class PathRules {
           route.getStandbyLinksCount() == 0
               ? PathRequirement.ofMove(record, bandwidthMbps)
               : PathRequirement.ofPair(record, bandwidthMbps, List.of());
-      PathChange change = checkRoute(record, route, path, link -> bookings.canAddPath(link, path));
+      PathChange change = checkRoute(record, route, path, createFitTest(path));
       if (change == null
           || (change.addsPath() && !record.canAddPath())
           || (hasShortage && (change.addsPath() || bandwidthMbps > record.bandwidthMbps()))) {
@@ -132,6 +132,11 @@ final class PathRules {
       refusal = refusal == Outcome.CONFLICT ? outcome : refusal;
     }
     return refusal;
+  }
+
+  private IntPredicate createFitTest(PathRequirement path) {
+    LinkBookings bookings = state.getBookings();
+    return link -> bookings.canAddPath(link, path);
   }
 
   private Outcome writeChange(
