@@ -121,7 +121,7 @@ public class ApiException extends RuntimeException {
           case INVALID_ARGUMENT -> Status.INVALID_ARGUMENT;
           case NOT_FOUND -> Status.NOT_FOUND;
           case ALREADY_EXISTS -> Status.ALREADY_EXISTS;
-          case NO_PATH, NO_CAPACITY, REVISION_MISMATCH, MATCH_CONFLICT ->
+          case NO_PATH, NO_CAPACITY, REVISION_MISMATCH, MATCH_CONFLICT, QUOTA_EXCEEDED ->
               Status.FAILED_PRECONDITION;
           case STALE_FENCE -> Status.ABORTED;
           case NO_QUORUM, STALE_VIEW -> Status.UNAVAILABLE;

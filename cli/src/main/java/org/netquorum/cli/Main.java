@@ -56,6 +56,7 @@ public final class Main {
           LoadCommand.class,
           QuorumCommand.class,
           TokenCommand.class,
+          TenantCommand.class,
           StatusCommand.class);
 
   private Main() {}

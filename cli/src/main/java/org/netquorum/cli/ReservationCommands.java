@@ -368,6 +368,9 @@ final class ReservationCommands {
         description = "Only those on this link or access port of --switch.")
     private int port;
 
+    @Option(names = "--tenant", paramLabel = "NAME", description = "Only those of this tenant.")
+    private String tenant = "";
+
     @Override
     int runCommand(NetquorumClient client, PrintWriter output) throws IOException {
       ListReservationsRequest request =
@@ -378,6 +381,7 @@ final class ReservationCommands {
                       : ReservationState.valueOf(state.name()))
               .setSwitch(switchId)
               .setPort(port)
+              .setTenant(tenant)
               .build();
       if (printsJson()) {
         EncodedPage all = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);

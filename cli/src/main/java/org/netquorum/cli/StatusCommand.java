@@ -27,6 +27,10 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
 
   @Override
   void printResponse(ClusterStatus status, PrintWriter output) {
+    if (status.getReadinessOnly()) {
+      output.println(status.getController() + (status.getReady() ? " is ready" : " is not ready"));
+      return;
+    }
     new Table("cluster", status.getClusterId())
         .addRow(
             "answered by",

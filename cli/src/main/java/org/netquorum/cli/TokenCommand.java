@@ -47,10 +47,17 @@ final class TokenCommand {
         description = "Let an application request priorities up to N, from 0 to the default of 4.")
     private @Nullable Integer highestPriority;
 
+    @Option(
+        names = "--tenant",
+        paramLabel = "NAME",
+        description =
+            "The tenant whose reservations the token reaches, or * for a reader of all. Default: default.")
+    private String tenant = "";
+
     @Override
     CreateTokenResponse sendRequest(NetquorumClient client) {
       CreateTokenRequest.Builder request =
-          CreateTokenRequest.newBuilder().setName(name).setRole(role);
+          CreateTokenRequest.newBuilder().setName(name).setRole(role).setTenant(tenant);
       if (highestPriority != null) {
         request.setHighestPriority(highestPriority);
       }
@@ -63,7 +70,7 @@ final class TokenCommand {
     }
   }
 
-  @Command(name = "list", description = "Show the name and role of each token.")
+  @Command(name = "list", description = "Show the name, role and tenant of each token.")
   static final class ListAll extends ClientCommand<ListTokensResponse> {
     @Override
     ListTokensResponse sendRequest(NetquorumClient client) {
@@ -72,14 +79,15 @@ final class TokenCommand {
 
     @Override
     void printResponse(ListTokensResponse response, PrintWriter output) {
-      Table table = new Table("NAME", "ROLE", "HIGHEST_PRIORITY");
+      Table table = new Table("NAME", "ROLE", "HIGHEST_PRIORITY", "TENANT");
       response
           .getTokensList()
           .forEach(token ->
               table.addRow(
                   token.getName(),
                   token.getRole(),
-                  token.hasHighestPriority() ? token.getHighestPriority() : ""));
+                  token.hasHighestPriority() ? token.getHighestPriority() : "",
+                  token.getTenant()));
       table.print(output);
     }
   }

@@ -89,7 +89,12 @@ class TokenTest {
             .connect("c3", cluster.operatorToken)
             .listTokens()
             .getTokensList()
-            .contains(Token.newBuilder().setName("café").setRole("application").build()));
+            .contains(
+                Token.newBuilder()
+                    .setName("café")
+                    .setRole("application")
+                    .setTenant("default")
+                    .build()));
 
     NetquorumClient client = cluster.connect("c2", secret);
     assertReason(Reason.PERMISSION_DENIED, client::listTokens);

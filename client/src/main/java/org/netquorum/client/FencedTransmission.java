@@ -8,6 +8,7 @@ import io.grpc.Status;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.CallServiceGrpc;
+import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
@@ -82,6 +83,7 @@ final class FencedTransmission<Q, R>
               || resize.hasPriority()
               || resize.hasExclude()
               || resize.hasDescription();
+      case CreateTokenRequest creation -> !creation.getTenant().isEmpty();
       case RemoveLinkRequest removal -> removal.getDryRun() || !removal.getForce();
       case RemoveSwitchRequest removal -> removal.getDryRun() || !removal.getForce();
       case Topology topology ->

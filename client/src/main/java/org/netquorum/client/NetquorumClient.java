@@ -21,6 +21,8 @@ import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.CreateTokenResponse;
+import org.netquorum.api.DeleteTenantRequest;
+import org.netquorum.api.DeleteTenantResponse;
 import org.netquorum.api.DiscoverLinksRequest;
 import org.netquorum.api.DiscoveredLinks;
 import org.netquorum.api.DrainElementRequest;
@@ -32,6 +34,7 @@ import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetQuorumsRequest;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.GetTenantRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListDrainsRequest;
@@ -40,6 +43,8 @@ import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.ListTenantsRequest;
+import org.netquorum.api.ListTenantsResponse;
 import org.netquorum.api.ListTokensRequest;
 import org.netquorum.api.ListTokensResponse;
 import org.netquorum.api.LoadTopologyResponse;
@@ -66,6 +71,8 @@ import org.netquorum.api.RevokeTokenRequest;
 import org.netquorum.api.RevokeTokenResponse;
 import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.SwitchOwner;
+import org.netquorum.api.Tenant;
+import org.netquorum.api.TenantServiceGrpc;
 import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.api.TopologyView;
@@ -196,6 +203,7 @@ public final class NetquorumClient implements AutoCloseable {
         request.getPageToken().isEmpty()
             && (request.getStateValue() != 0
                 || !request.getSwitch().isEmpty()
+                || !request.getTenant().isEmpty()
                 || request.getPort() != 0);
     if (!startsFilteredListing) {
       return callForValue(ReservationServiceGrpc.getListReservationsMethod(), request);
@@ -357,6 +365,28 @@ public final class NetquorumClient implements AutoCloseable {
   /** Revokes a token, and ends its streams. */
   public RevokeTokenResponse revokeToken(RevokeTokenRequest request) {
     return await(callForValue(TokenServiceGrpc.getRevokeTokenMethod(), request));
+  }
+
+  /** Creates a tenant, or replaces all its limits. */
+  public Tenant putTenant(Tenant request) {
+    return await(callForValue(TenantServiceGrpc.getPutTenantMethod(), request));
+  }
+
+  /** Reads the limits and the usage of a tenant, linearizably. */
+  public Tenant getTenant(GetTenantRequest request) {
+    return await(callForValue(TenantServiceGrpc.getGetTenantMethod(), request));
+  }
+
+  /** Reads all tenants without their endpoints, linearizably. */
+  public ListTenantsResponse listTenants() {
+    return await(
+        callForValue(
+            TenantServiceGrpc.getListTenantsMethod(), ListTenantsRequest.getDefaultInstance()));
+  }
+
+  /** Deletes a tenant that has neither reservations nor tokens. */
+  public DeleteTenantResponse deleteTenant(DeleteTenantRequest request) {
+    return await(callForValue(TenantServiceGrpc.getDeleteTenantMethod(), request));
   }
 
   /** Reads one controller's knowledge of the cluster. */

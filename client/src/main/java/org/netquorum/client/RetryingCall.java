@@ -140,7 +140,13 @@ final class RetryingCall<Q, R> {
   /** Returns whether the log records such a refusal, so that no other attempt can take effect. */
   private static boolean isLoggedRefusal(Reason reason) {
     return switch (reason) {
-      case NOT_FOUND, ALREADY_EXISTS, NO_PATH, NO_CAPACITY, REVISION_MISMATCH, MATCH_CONFLICT ->
+      case NOT_FOUND,
+          ALREADY_EXISTS,
+          NO_PATH,
+          NO_CAPACITY,
+          REVISION_MISMATCH,
+          MATCH_CONFLICT,
+          QUOTA_EXCEEDED ->
           true;
       default -> false;
     };

@@ -58,9 +58,18 @@ public record Demand(
         : link;
   }
 
-  /** Ignores {@code allowOverlap}, which matters only when a reservation is created. */
+  public Demand withTenant(String tenant) {
+    return tenant.equals(options.tenant())
+        ? this
+        : new Demand(source, destination, maxDelayMicros, match, options.withTenant(tenant));
+  }
+
+  /**
+   * Ignores {@code allowOverlap}, which matters only when a reservation is created, and the tenant,
+   * which follows from the id.
+   */
   public boolean isEquivalent(Demand other) {
-    return withoutOverlap().equals(other.withoutOverlap());
+    return withoutOverlap().equals(other.withTenant(options.tenant()).withoutOverlap());
   }
 
   private Demand withoutOverlap() {

@@ -14,7 +14,7 @@ import java.util.List;
  *
  * @param allowOverlap whether the match may overlap that of another reservation
  * @param priority from 0, the highest, to 7
- * @param tenant empty for a reservation without one
+ * @param tenant the stored name, which admission sets; see {@link Grant}
  */
 public record DemandOptions(
     boolean allowOverlap,
@@ -89,6 +89,11 @@ public record DemandOptions(
   public DemandOptions withProtection(Protection value) {
     return new DemandOptions(
         allowOverlap, bidirectional, payload, priority, value, exclusions, description, tenant);
+  }
+
+  public DemandOptions withTenant(String value) {
+    return new DemandOptions(
+        allowOverlap, bidirectional, payload, priority, protection, exclusions, description, value);
   }
 
   public DemandOptions withDescription(String value) {

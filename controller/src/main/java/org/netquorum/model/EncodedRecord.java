@@ -518,6 +518,11 @@ public sealed class EncodedRecord permits RecordBuffer {
         DemandOptions.fromFields(data, offset + getOptionsOffset(), getOptionsLength()));
   }
 
+  /** Returns the stored name of the tenant. It allocates only if the record has options. */
+  public final String decodeTenant() {
+    return DemandOptions.fromFields(data, offset + getOptionsOffset(), getOptionsLength()).tenant();
+  }
+
   public final @Nullable TrafficMatch decodeMatch() {
     return hasMatch() ? TrafficMatch.fromFields(data, offset + getMatchOffset()) : null;
   }

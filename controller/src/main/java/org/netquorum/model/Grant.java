@@ -16,9 +16,20 @@ public record Grant(@Nullable String tenant, int highestPriority) {
   /** The stored name of the tenant of all tokens and reservations that name none. */
   public static final String DEFAULT_TENANT = "";
 
+  /** The name of that tenant in the API. */
+  public static final String DEFAULT_TENANT_NAME = "default";
+
+  /** Stands for all tenants in a token. */
+  public static final String ALL_TENANTS = "*";
+
   public static final Grant UNRESTRICTED = new Grant(null, DemandOptions.HIGHEST_PRIORITY);
 
   private static final char ID_SEPARATOR = ':';
+
+  /** Returns the name that the API has for the stored name of a tenant. */
+  public static String formatTenant(String storedName) {
+    return storedName.equals(DEFAULT_TENANT) ? DEFAULT_TENANT_NAME : storedName;
+  }
 
   public boolean includesTenant(String other) {
     return tenant == null || tenant.equals(other);

@@ -1,17 +1,22 @@
 package org.netquorum.reservation;
 
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Grant;
+import org.netquorum.reservation.state.Tenants;
+import org.netquorum.reservation.wire.StoredTenant;
 
 /** Checks of request fields. Each throws {@code INVALID_ARGUMENT} with the field and its value. */
 public final class Arguments {
   /** {@code OFPP_MAX}; larger port numbers are reserved by OpenFlow. */
   public static final long MAX_PORT = 0xffffff00L;
 
-  private static final int MAX_NAME_BYTES = 128;
+  public static final int MAX_NAME_BYTES = 128;
+
+  private static final Pattern TENANT_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,31}");
 
   private Arguments() {}
 
@@ -50,6 +55,36 @@ public final class Arguments {
   public static String resolveId(Grant grant, String id) {
     checkName("id", id);
     return grant.seesNetwork() ? id : checkName("id with its tenant's prefix", grant.qualifyId(id));
+  }
+
+  /** Returns the stored form of the {@code name} of a tenant. */
+  public static String parseTenant(String field, String name) {
+    if (!TENANT_NAME.matcher(checkName(field, name)).matches()) {
+      throw createError(
+          "%s \"%s\" must be 1 to 32 ASCII letters and digits; it may also have \".\", \"_\" and \"-\" after the first"
+              .formatted(field, name));
+    }
+    return name.equals(Grant.DEFAULT_TENANT_NAME) ? Grant.DEFAULT_TENANT : name;
+  }
+
+  /** Like {@link #parseTenant}, and throws {@code PERMISSION_DENIED} outside {@code grant}. */
+  public static String parseIncludedTenant(String field, String name, Grant grant) {
+    String tenant = parseTenant(field, name);
+    if (!grant.includesTenant(tenant)) {
+      throw new ApiException(
+          Reason.PERMISSION_DENIED,
+          "%s \"%s\" is not the tenant of this token".formatted(field, name));
+    }
+    return tenant;
+  }
+
+  /** Returns the tenant with the stored {@code name}, or throws {@code NOT_FOUND}. */
+  public static StoredTenant resolveTenant(Tenants tenants, String name) {
+    StoredTenant tenant = tenants.findTenant(name);
+    if (tenant == null) {
+      throw new ApiException(Reason.NOT_FOUND, "no tenant has name \"" + name + "\"");
+    }
+    return tenant;
   }
 
   /** Returns the index of the switch, or throws {@code NOT_FOUND}. */

@@ -12,6 +12,7 @@ import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.GateListener;
+import org.netquorum.model.Grant;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
@@ -220,17 +221,20 @@ public final class ReservationManager {
   }
 
   /** Reads one reservation. Callable from any thread, and throws like {@link #submitWrite}. */
-  public void submitRead(ClientId client, String id, CompletableFuture<ReservationView> reply) {
-    if (!stateJobs.trySubmit(WorkClass.REQUEST, client, new ReadJob(id, reply))) {
+  public void submitRead(
+      ClientId client, String id, Grant grant, CompletableFuture<ReservationView> reply) {
+    if (!stateJobs.trySubmit(WorkClass.REQUEST, client, new ReadJob(id, grant, reply))) {
       throw createReadRefusal();
     }
   }
 
   private final class ReadJob implements Job {
     private final String id;
+    private final Grant grant;
     private final CompletableFuture<ReservationView> reply;
 
-    ReadJob(String id, CompletableFuture<ReservationView> reply) {
+    ReadJob(String id, Grant grant, CompletableFuture<ReservationView> reply) {
+      this.grant = grant;
       this.id = id;
       this.reply = reply;
     }
@@ -240,7 +244,7 @@ public final class ReservationManager {
       long startNanos = scheduler.getNanos();
       reply.whenComplete(
           (_, failure) -> stateJobs.endWork(WorkClass.REQUEST, startNanos, failure == null));
-      reader.getReservation(id, reply);
+      reader.getReservation(id, grant, reply);
     }
 
     @Override

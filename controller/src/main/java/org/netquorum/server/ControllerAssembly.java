@@ -44,6 +44,7 @@ import org.netquorum.server.service.OwnershipGrpcService;
 import org.netquorum.server.service.QuorumGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.server.service.ReservationGrpcService;
+import org.netquorum.server.service.TenantGrpcService;
 import org.netquorum.server.service.ViewGrpcService;
 import org.netquorum.server.status.NetworkMonitor;
 import org.netquorum.server.status.QuorumProblems;
@@ -375,6 +376,7 @@ public final class ControllerAssembly {
         new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, stateThread::getNanos),
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),
+        new TenantGrpcService(stateThread, reservations, tokens::hasTokenOfTenant),
         new ClusterGrpcService(
             stateThread,
             status,

@@ -36,6 +36,11 @@ record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
   }
 
   /** Callable from any thread. */
+  boolean hasTokenOfTenant(String tenant) {
+    return source != null && source.getTable(/* needsQuorum= */ true).hasTokenOfTenant(tenant);
+  }
+
+  /** Callable from any thread. */
   int getTokenCount() {
     return source == null ? 0 : source.getTokenCount();
   }

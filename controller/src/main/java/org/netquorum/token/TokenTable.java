@@ -137,6 +137,10 @@ public final class TokenTable {
     return sha256.asReadOnlyByteBuffer().getLong();
   }
 
+  public boolean hasTokenOfTenant(String tenant) {
+    return state.getTokensList().stream().anyMatch(token -> token.getTenant().equals(tenant));
+  }
+
   boolean containsTokenId(long tokenId) {
     return tokensById.containsKey(tokenId);
   }
@@ -145,7 +149,7 @@ public final class TokenTable {
     return isOperator(token)
         ? Grant.UNRESTRICTED
         : new Grant(
-            Grant.DEFAULT_TENANT,
+            token.getTenant().equals(Grant.ALL_TENANTS) ? null : token.getTenant(),
             token.hasHighestPriority()
                 ? token.getHighestPriority()
                 : DemandOptions.DEFAULT_PRIORITY);

@@ -52,22 +52,6 @@ class MatchConflictTest {
   }
 
   @Test
-  void matchesOfTwoTenantsNeverOverlap() {
-    cluster.await(reserve("subnet", SUBNET, OVERLAPPING));
-    var otherTenant =
-        new DemandOptions(
-            true,
-            false,
-            STRICT.payload(),
-            STRICT.priority(),
-            STRICT.protection(),
-            STRICT.exclusions(),
-            "",
-            "other");
-    assertConflict(reserve("host", HOST, otherTenant));
-  }
-
-  @Test
   void oneOfSeveralConcurrentOverlappingReservesSucceeds() {
     List<? extends CompletableFuture<?>> replies =
         IntStream.range(0, 9)

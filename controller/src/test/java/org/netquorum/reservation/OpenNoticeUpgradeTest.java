@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.wire.SnapshotHeader;
 
@@ -41,7 +42,7 @@ class OpenNoticeUpgradeTest {
 
   private CompletableFuture<ReservationView> startRead(String id) {
     CompletableFuture<ReservationView> reply = new CompletableFuture<>();
-    cluster.replicas.getLast().manager.getReader().getReservation(id, reply);
+    cluster.replicas.getLast().manager.getReader().getReservation(id, Grant.UNRESTRICTED, reply);
     return reply;
   }
 

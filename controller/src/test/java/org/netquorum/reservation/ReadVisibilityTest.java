@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
+import org.netquorum.model.Grant;
 import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 
@@ -22,7 +23,7 @@ class ReadVisibilityTest {
     cluster.advanceMillis(100);
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     CompletableFuture<ReservationReader.Page> listing = new CompletableFuture<>();
-    reader.getReservation("r", read);
+    reader.getReservation("r", Grant.UNRESTRICTED, read);
     reader.listReservations(ReservationFilter.ALL, 0, 10, listing);
     cluster.advanceMillis(100);
     assertFalse(read.isDone(), "the read did not wait");
@@ -41,7 +42,7 @@ class ReadVisibilityTest {
     cluster.advanceMillis(1000);
     assertNull(cluster.getState().findRecord("r"));
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
-    reader.getReservation("r", read);
+    reader.getReservation("r", Grant.UNRESTRICTED, read);
     cluster.advanceMillis(100);
     assertFalse(read.isDone(), "the read did not wait");
 

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
@@ -144,7 +145,9 @@ class ReservationFaultTest {
   private String formatFaults(ReservationRecord record) {
     return new ReservationEncoder(
             cluster.getState()::getBookings, cluster.linkStates, cluster.linkStates, () -> isReady)
-            .encodeReservation(new ReservationView(record, cluster.getState().getInventory(), true))
+            .encodeReservation(
+                new ReservationView(record, cluster.getState().getInventory(), true),
+                Grant.UNRESTRICTED)
             .getFaultsList()
             .stream()
             .map(fault -> fault.getReason() + " " + fault.getSwitch() + " " + fault.getPort())

@@ -29,6 +29,7 @@ import org.netquorum.consensus.simulation.SimulatedController;
 import org.netquorum.consensus.simulation.Workload;
 import org.netquorum.migration.MigratingStateMachine;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.Grant;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
@@ -325,6 +326,7 @@ final class ReservationWorkload implements Workload {
         .getReader()
         .getReservation(
             id,
+            Grant.UNRESTRICTED,
             createReply(reply -> {
               Reason reason = getReason(reply);
               isAnswered[0] = reason == null || reason == Reason.NOT_FOUND;

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
@@ -203,7 +204,7 @@ class WriteScenariosTest {
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     CompletableFuture<ReservationReader.Page> listing = new CompletableFuture<>();
-    reader.getReservation("r", read);
+    reader.getReservation("r", Grant.UNRESTRICTED, read);
     reader.listReservations(ReservationFilter.ALL, 0, 10, listing);
     var release = cluster.release("r");
     cluster.advanceMillis(100);
@@ -276,7 +277,7 @@ class WriteScenariosTest {
 
   private ReservationView readReservation(String id) {
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
-    cluster.replicas.get(1).manager.getReader().getReservation(id, read);
+    cluster.replicas.get(1).manager.getReader().getReservation(id, Grant.UNRESTRICTED, read);
     return cluster.await(read);
   }
 

@@ -38,6 +38,7 @@ final class RequestRules {
   private final DecisionLog log;
   private final ReplicaState state;
   private final PathRules pathRules;
+  private final TenantRules tenantRules;
   private final PathSearchQueue searches;
   private final Preemptor preemptor;
   private final SupersededRetries supersededRetries;
@@ -70,6 +71,7 @@ final class RequestRules {
     this.refusalDeferrals = refusalDeferrals;
     this.switchStates = switchStates;
     state = log.getState();
+    tenantRules = new TenantRules(state);
     pathRules = new PathRules(log, searches.getPathSearch()::getVerifiedMtuBytes);
   }
 
@@ -83,8 +85,17 @@ final class RequestRules {
       return;
     }
     long idKey = ReservationKeys.hashId(request.getId());
-    Outcome outcome =
-        request.getDryRun() ? decideDryRun(pending, request) : findEarlierOutcome(request, idKey);
+    Outcome outcome;
+    if (tenantRules.isForeignId(request)) {
+      // Not even the outcome of an earlier request of that id is the caller's to know.
+      outcome = Outcome.FOREIGN_ID;
+      if (state.findOutcome(computeAttemptKey(request)) == null) {
+        writeHistory(pending, request, outcome, idKey, /* fenceSequence= */ 0);
+      }
+    } else {
+      outcome =
+          request.getDryRun() ? decideDryRun(pending, request) : findEarlierOutcome(request, idKey);
+    }
     if (outcome == null && request.getDryRun()) {
       return;
     }
@@ -286,7 +297,16 @@ final class RequestRules {
   }
 
   private Outcome createRecord(PendingProposal pending, Request request, boolean isSuperseded) {
-    Demand demand = WireValues.decodeDemand(request.getDemand());
+    Demand demand =
+        WireValues.decodeDemand(request.getDemand())
+            .withTenant(state.getTenantOfId(request.getId()));
+    if (!hasValidEndpoints(demand)) {
+      return Outcome.CONFLICT;
+    }
+    Outcome tenantRefusal = tenantRules.checkCreation(demand, request.getBandwidthMbps());
+    if (tenantRefusal != null) {
+      return tenantRefusal;
+    }
     if (state.findIdWithSameMatch(demand) != null) {
       return Outcome.MATCH_IN_USE;
     }
@@ -312,7 +332,7 @@ final class RequestRules {
         }
       }
     }
-    if (!isSearchUsable(request) || hasEgressOnLink(demand)) {
+    if (!isSearchUsable(request) || demand.findAccessPortOnLink(state.getInventory()) >= 0) {
       return Outcome.CONFLICT;
     }
     if (request.hasRefusal()) {
@@ -355,6 +375,10 @@ final class RequestRules {
     if (record.demand().options().priority() < request.getHighestPriority()
         && (bandwidthMbps > stored.bandwidthMbps() || resize.edit().constrainsPath())) {
       return Outcome.PRIORITY_DENIED;
+    }
+    if (tenantRules.exceedsBandwidth(
+        stored.demand().options().tenant(), bandwidthMbps - stored.bandwidthMbps())) {
+      return Outcome.QUOTA_EXCEEDED;
     }
     boolean isAwaited = isAwaited(pending, record.demand());
     boolean isEdited = request.hasEdit() && !record.demand().equals(stored.demand());
@@ -492,11 +516,10 @@ final class RequestRules {
             && !PathRules.entersDrain(state.getInventory(), null, request.getCandidatesList()));
   }
 
-  private boolean hasEgressOnLink(Demand demand) {
+  private boolean hasValidEndpoints(Demand demand) {
     Inventory inventory = state.getInventory();
     return Integer.compareUnsigned(demand.source(), inventory.getSwitchCount()) < 0
-        && Integer.compareUnsigned(demand.destination(), inventory.getSwitchCount()) < 0
-        && demand.findAccessPortOnLink(inventory) >= 0;
+        && Integer.compareUnsigned(demand.destination(), inventory.getSwitchCount()) < 0;
   }
 
   private boolean hasCurrentInventory(Request request) {

@@ -58,6 +58,10 @@ final class InventoryErrors {
               Reason.OVERLOADED,
               "capacity_mbps %d of the link %s may suffice once a source switch has confirmed a release; retry later"
                   .formatted(capacityMbps, TopologyMerger.describeLink(inventory, link)));
+      case InventoryRefusal.TenantInUse(String name, int reservationCount) ->
+          Arguments.createError(
+              "tenant \"%s\" has a reservation_count of %d; release its reservations first"
+                  .formatted(name, reservationCount));
       case InventoryRefusal.EgressPortInUse(ReservationRecord record, int switchIndex, int port) ->
           Arguments.createError(
               "a new link uses port %s of switch \"%s\", the match.%s of reservation \"%s\""

@@ -36,6 +36,7 @@ import org.netquorum.reservation.wire.DetourPlan;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.StoredTenant;
 import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
@@ -232,6 +233,33 @@ public final class InventoryLoader implements DecisionListener {
         /* isForced= */ false);
   }
 
+  public void putTenant(
+      StoredTenant tenant, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
+    startLoad(
+        new Load(
+            fence,
+            () -> Hashing.murmur3_128().hashBytes(tenant.toByteArray()).asLong(),
+            _ -> LongList.of(TenantChanges.computeKey(tenant.getName())),
+            base -> TenantChanges.computeReplacement(base, state.getState().getTenants(), tenant),
+            reply),
+        /* isDryRun= */ false,
+        /* isForced= */ false);
+  }
+
+  public void removeTenant(
+      String name, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
+    long key = TenantChanges.computeKey(name);
+    startLoad(
+        new Load(
+            fence,
+            () -> key,
+            _ -> LongList.of(key),
+            base -> TenantChanges.computeRemoval(base, state.getState().getTenants(), name),
+            reply),
+        /* isDryRun= */ false,
+        /* isForced= */ false);
+  }
+
   /** Reads the drains, linearizably. */
   public CompletableFuture<ListDrainsResponse> listDrains() {
     CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
@@ -325,7 +353,8 @@ public final class InventoryLoader implements DecisionListener {
       replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
       return;
     }
-    if (InventoryChanges.isEmpty(change)) {
+    if (InventoryChanges.isEmpty(change)
+        && change.getTenantsCount() + change.getRemovedTenantsCount() == 0) {
       if (load.isDryRun) {
         complete(load, load.base, ChangeImpact.NONE);
       } else {
@@ -506,7 +535,8 @@ public final class InventoryLoader implements DecisionListener {
     } else {
       ApiException error =
           refusal instanceof InventoryRefusal.Superseded
-              ? load.fence.createRefusal("a switch, link or reservation that the request affects")
+              ? load.fence.createRefusal(
+                  "a switch, link, tenant or reservation that the request affects")
               : InventoryErrors.createError(refusal, state);
       replyWhenVisible(load, index, () -> load.fail(error));
     }

@@ -17,15 +17,30 @@ import org.netquorum.reservation.state.ReplicaState;
  * @param state null selects all states
  * @param switchId empty selects all switches
  * @param port a port of that switch; 0 selects all
+ * @param tenant a stored name; null selects all tenants
  */
-public record ReservationFilter(ReservationIndex.@Nullable State state, String switchId, int port) {
+public record ReservationFilter(
+    ReservationIndex.@Nullable State state, String switchId, int port, @Nullable String tenant) {
   public static final ReservationFilter ALL = new ReservationFilter(null, "", 0);
+
+  public ReservationFilter(ReservationIndex.@Nullable State state, String switchId, int port) {
+    this(state, switchId, port, null);
+  }
 
   /**
    * Returns a test of the slots, valid until {@code replica} changes. It reads only the records
-   * that the indexes select. Throws {@code NOT_FOUND} for an unknown switch.
+   * that the indexes select. Throws {@code NOT_FOUND} for an unknown switch or tenant.
    */
   public IntPredicate createSlotTest(ReplicaState replica) {
+    IntPredicate test = createTestOfAllTenants(replica);
+    if (tenant == null) {
+      return test;
+    }
+    Arguments.resolveTenant(replica.getTenants(), tenant);
+    return slot -> replica.getTenantIndex().getTenant(slot).equals(tenant) && test.test(slot);
+  }
+
+  private IntPredicate createTestOfAllTenants(ReplicaState replica) {
     ReservationIndex index = replica.getIndex();
     if (switchId.isEmpty()) {
       return slot -> index.hasState(slot, state);

@@ -8,17 +8,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
@@ -52,9 +53,9 @@ public final class ReservationReader {
     return state.getInventory();
   }
 
-  public void getReservation(String id, CompletableFuture<ReservationView> reply) {
-    readRecords(
-        ReservationKeys.hashId(id), reply, () -> sendRecord(id, state.findRecord(id), reply));
+  /** {@code id} is a stored id. A reservation outside {@code grant} counts as absent. */
+  public void getReservation(String id, Grant grant, CompletableFuture<ReservationView> reply) {
+    readRecords(ReservationKeys.hashId(id), reply, () -> sendRecord(id, grant, reply));
   }
 
   private void readRecords(long key, CompletableFuture<?> reply, Runnable action) {
@@ -70,15 +71,16 @@ public final class ReservationReader {
         });
   }
 
-  private void sendRecord(
-      String id, @Nullable ReservationRecord record, CompletableFuture<ReservationView> reply) {
-    if (record == null) {
+  private void sendRecord(String id, Grant grant, CompletableFuture<ReservationView> reply) {
+    ReservationRecord record = state.findRecord(id);
+    if (record == null || !grant.includesTenant(record.demand().options().tenant())) {
       log.runWhenVisibleInBothClasses(
           state.getLastWriteIndex(id),
           reply,
           () ->
               reply.completeExceptionally(
-                  new ApiException(Reason.NOT_FOUND, "no reservation has id \"" + id + "\"")));
+                  new ApiException(
+                      Reason.NOT_FOUND, "no reservation has id \"" + grant.localizeId(id) + "\"")));
     } else {
       ReservationView view =
           new ReservationView(record, state.getInventory(), record.isConfirmed());
@@ -153,10 +155,15 @@ public final class ReservationReader {
    * ApiException}.
    */
   public <T> void readBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+    readState(replica -> query.apply(replica.getBookings()), reply);
+  }
+
+  /** Like {@link #readBookings}. */
+  public <T> void readState(Function<ReplicaState, T> query, CompletableFuture<T> reply) {
     log.read(
         ReplicatedLog.ALL_KEYS,
         reply,
-        () -> sendResult(() -> query.apply(state.getBookings()), reply));
+        () -> sendResult(() -> query.apply(state.getState()), reply));
   }
 
   private <T> void sendResult(Supplier<T> query, CompletableFuture<T> reply) {

@@ -267,7 +267,7 @@ final class Write implements ProposalTracker.Proposer {
         return;
       }
     } else {
-      record = state.findRecord(request.id());
+      record = findOwnRecord();
       try {
         demand = finished == null ? endpoints.resolve(inventory) : finished.demand();
         if (record == null) {
@@ -326,10 +326,17 @@ final class Write implements ProposalTracker.Proposer {
     }
   }
 
+  /** The record of another tenant must not influence the reply. */
+  private @Nullable ReservationRecord findOwnRecord() {
+    ReservationRecord record = state.findRecord(request.id());
+    return record != null && request.grant().includesTenant(record.demand().options().tenant())
+        ? record
+        : null;
+  }
+
   /** Returns null unless this is a resize of a record that exists. */
   private @Nullable Resize findResize() {
-    ReservationRecord record =
-        request.kind() == Request.Kind.RESIZE ? state.findRecord(request.id()) : null;
+    ReservationRecord record = request.kind() == Request.Kind.RESIZE ? findOwnRecord() : null;
     return record == null ? null : Resize.of(record, request.bandwidthMbps(), request.edit());
   }
 
@@ -474,7 +481,7 @@ final class Write implements ProposalTracker.Proposer {
       phase = Phase.WAITING;
       context.stateThread().execute(this::endWait);
     } else if (outcome == Outcome.SUPERSEDED) {
-      failWrite(start.fence().createRefusal("id \"" + request.id() + "\""));
+      failWrite(start.fence().createRefusal("id \"" + request.getCallerId() + "\""));
     } else {
       failWrite(WriteErrors.createRefusal(outcome, request, context));
     }
@@ -494,7 +501,10 @@ final class Write implements ProposalTracker.Proposer {
         .getExplainer()
         .explainRefusal(analysis, reason, client, request.isDryRun())
         // The figures reveal the bookings up to now.
-        .thenAccept(error -> reply.sendRefusal(state.getLastIndex(), error));
+        .thenAccept(error ->
+            reply.sendRefusal(
+                state.getLastIndex(),
+                request.grant().seesNetwork() ? error : TenantErrors.hideNetwork(error, request)));
   }
 
   // FAILED

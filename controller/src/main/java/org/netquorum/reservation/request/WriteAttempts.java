@@ -77,6 +77,9 @@ final class WriteAttempts {
             .setIsUnguarded(
                 start.hasRequestId() && !start.fence().isFromCaller() && !request.isDryRun())
             .setDryRun(request.isDryRun());
+    if (request.grant().tenant() != null) {
+      attempt.setTenant(request.grant().tenant());
+    }
     if (start.fence().isFromCaller() && !start.hasRequestId()) {
       attempt.setBodyKey(request.hashBody(0));
     }

@@ -19,7 +19,7 @@ final class WriteErrors {
   /** Returns the error for a refusal that no search caused; see {@link RefusalAnalysis}. */
   static ApiException createRefusal(Outcome outcome, WriteRequest request, WriteContext context) {
     ReservationStateMachine state = context.state();
-    String id = "id \"" + request.id() + "\"";
+    String id = "id \"" + request.getCallerId() + "\"";
     return switch (outcome) {
       case NOT_FOUND -> new ApiException(Reason.NOT_FOUND, "no reservation has " + id);
       case ID_IN_USE ->
@@ -33,7 +33,7 @@ final class WriteErrors {
       case MATCH_CONFLICT ->
           new ApiException(
               Reason.MATCH_CONFLICT,
-              "the match of %s overlaps that of %s on the same switch; use a disjoint match, or set allow_overlap if neither has payload ETHERNET"
+              "the match of %s overlaps that of %s on the same switch; use a disjoint match, or set allow_overlap if both have one tenant and neither has payload ETHERNET"
                   .formatted(
                       id,
                       describeMatchHolder(request, state, state.getState()::findConflictingId)));
@@ -52,6 +52,9 @@ final class WriteErrors {
               Reason.PERMISSION_DENIED,
               "the priority of %s is above the highest_priority %d of this token, which therefore cannot raise its bandwidth_mbps or set max_delay_us or exclude"
                   .formatted(id, request.grant().highestPriority()));
+      case FOREIGN_ID -> TenantErrors.createForeignIdError(request, state.getState());
+      case ENDPOINT_DENIED -> TenantErrors.createEndpointError(request, state.getState());
+      case QUOTA_EXCEEDED -> TenantErrors.createQuotaError(request, state.getState());
       case NO_PATH -> new ApiException(Reason.NO_PATH, "there was no path for " + id);
       case NO_CAPACITY ->
           new ApiException(
@@ -62,7 +65,10 @@ final class WriteErrors {
                   + id);
       case LABELS_EXHAUSTED ->
           new ApiException(Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
-      case STATE_FULL -> context.stateLimit().createReserveRefusal();
+      case STATE_FULL ->
+          request.grant().seesNetwork()
+              ? context.stateLimit().createReserveRefusal()
+              : new ApiException(Reason.NO_CAPACITY, "the controllers have no memory for " + id);
       case REVISION_MISMATCH -> {
         ReservationRecord record = state.findRecord(request.id());
         yield new ApiException(
@@ -104,7 +110,7 @@ final class WriteErrors {
     return new ApiException(
         Reason.NOT_FOUND,
         "an earlier attempt with request_id %s took effect, and id \"%s\" has since been released"
-            .formatted(formatRequestId(request), request.id()));
+            .formatted(formatRequestId(request), request.getCallerId()));
   }
 
   static ApiException createAmbiguousOutcomeError(WriteRequest request) {
@@ -112,7 +118,7 @@ final class WriteErrors {
         Reason.OUTCOME_UNKNOWN,
         ("request_id %s matches a write that release 0.1.0 stored without its id, so this attempt"
                 + " had no effect; read id \"%s\", and use a new request_id if the write still applies")
-            .formatted(formatRequestId(request), request.id()));
+            .formatted(formatRequestId(request), request.getCallerId()));
   }
 
   static ApiException createInProgressError(WriteRequest request) {
@@ -126,7 +132,7 @@ final class WriteErrors {
     return new ApiException(
         Reason.OUTCOME_UNKNOWN,
         "the write to id \"%s\" may have taken effect; repeat the request (%s)"
-            .formatted(request.id(), cause.getMessage()));
+            .formatted(request.getCallerId(), cause.getMessage()));
   }
 
   /** {@code unreachableSwitch} is the index of an endpoint, or -1. */
@@ -138,7 +144,7 @@ final class WriteErrors {
             : "links of the unreachable switch \"%s\""
                 .formatted(inventory.getSwitch(unreachableSwitch).id());
     return new ApiException(
-        Reason.STALE_VIEW, "a path for id \"" + request.id() + "\" would need " + links);
+        Reason.STALE_VIEW, "a path for id \"" + request.getCallerId() + "\" would need " + links);
   }
 
   static ApiException createQueueFullError() {
@@ -203,7 +209,11 @@ final class WriteErrors {
         state,
         demand -> {
           ReservationRecord holder = state.getState().findEgressConflict(demand);
-          return holder == null ? null : holder.id();
+          // The id of a released record no longer tells its tenant.
+          return holder != null
+                  && request.grant().includesTenant(holder.demand().options().tenant())
+              ? holder.id()
+              : null;
         });
   }
 
@@ -212,8 +222,11 @@ final class WriteErrors {
       WriteRequest request,
       ReservationStateMachine state,
       Function<Demand, @Nullable String> findHolderId) {
-    Demand demand = Objects.requireNonNull(request.endpoints()).findDemand(state.getInventory());
+    Demand demand = request.findDemand(state.getState());
     String holderId = demand == null ? null : findHolderId.apply(demand);
-    return holderId == null ? "another reservation" : "reservation \"" + holderId + "\"";
+    return holderId == null
+            || !request.grant().includesTenant(state.getState().getTenantOfId(holderId))
+        ? "another reservation"
+        : "reservation \"" + request.grant().localizeId(holderId) + "\"";
   }
 }

@@ -105,7 +105,7 @@ final class WriteReply {
         record == null
             ? ReservationView.createPreview(
                 request.id(),
-                demand,
+                demand.withTenant(state.getState().getTenantOfId(request.id())),
                 request.bandwidthMbps(),
                 Objects.requireNonNull(plan).candidates().getFirst(),
                 state.getInventory())

@@ -15,6 +15,7 @@ import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.state.ExcludedLinks;
+import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
@@ -135,6 +136,17 @@ public record WriteRequest(
    */
   public long computeHistoryKey() {
     return isDryRun ? ~hashBody(requestId) : hashBody(requestId);
+  }
+
+  /** Returns the id as the caller wrote it. */
+  String getCallerId() {
+    return grant.localizeId(id);
+  }
+
+  /** Returns the demand that admission would give this reserve in {@code state}, or null. */
+  @Nullable Demand findDemand(ReplicaState state) {
+    Demand demand = endpoints == null ? null : endpoints.findDemand(state.getInventory());
+    return demand == null ? null : demand.withTenant(state.getTenantOfId(id));
   }
 
   WorkClass getWorkClass() {

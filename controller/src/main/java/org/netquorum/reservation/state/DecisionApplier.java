@@ -476,6 +476,11 @@ final class DecisionApplier {
       bookings.getTables().requireWithinDeclaredLimits(attributes.getSwitchIndex());
       bookings.getAccessPorts().requireWithinCapacities(inventory, attributes.getSwitchIndex());
     }
+    if (inventoryChange.getTenantsCount() + inventoryChange.getRemovedTenantsCount() > 0) {
+      state.tenants =
+          state.tenants.withChanges(
+              inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList());
+    }
     store.setBookings(bookings);
     if (!inventory.sharesGraph(base)) {
       state.gates = state.gates.withGates(inventory, List.of());

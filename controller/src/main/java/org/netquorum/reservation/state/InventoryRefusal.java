@@ -35,6 +35,8 @@ public sealed interface InventoryRefusal {
   /** An added link would use the source port of a removed link whose paths are not all retired. */
   record PortInUse(int removedLink) implements InventoryRefusal {}
 
+  record TenantInUse(String name, int reservationCount) implements InventoryRefusal {}
+
   /** {@code records} start or end at a switch that would be removed. */
   record SwitchInUse(List<ReservationRecord> records) implements InventoryRefusal {}
 }

@@ -47,6 +47,12 @@ final class InventoryRules {
     if (!unreleased.isEmpty() && !change.getReleasesReservations()) {
       return new InventoryRefusal.SwitchInUse(unreleased);
     }
+    for (String tenant : change.getRemovedTenantsList()) {
+      int reservationCount = state.getTenantIndex().getReservationCount(tenant);
+      if (reservationCount > 0) {
+        return new InventoryRefusal.TenantInUse(tenant, reservationCount);
+      }
+    }
     InventoryRefusal refusal = checkLinks();
     if (refusal == null) {
       refusal = checkEgressPorts();

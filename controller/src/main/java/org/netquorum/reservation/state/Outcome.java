@@ -37,7 +37,11 @@ public enum Outcome {
   /** Like {@code EGRESS_IN_USE}, but the other record is released. */
   EGRESS_UNCONFIRMED,
   /** The reservation would take bandwidth with a priority that the caller's token lacks. */
-  PRIORITY_DENIED;
+  PRIORITY_DENIED,
+  /** The id belongs to another tenant than the caller's, so the attempt raises no fence. */
+  FOREIGN_ID,
+  ENDPOINT_DENIED,
+  QUOTA_EXCEEDED;
 
   /** Returns whether the outcome ends the request, so that no later attempt takes effect. */
   public boolean isFinal() {
@@ -46,6 +50,7 @@ public enum Outcome {
         && this != EXPIRED
         && this != RELEASE_UNCONFIRMED
         && this != EGRESS_UNCONFIRMED
+        && this != FOREIGN_ID
         && this != REQUEST_MEMORY_FULL;
   }
 }

@@ -44,6 +44,7 @@ final class RecordStore {
   final StateSize size;
   final MatchIndex matches;
   final EgressIndex egresses;
+  final TenantIndex tenantIndex;
   final SharedRuleStore sharedRules;
 
   final ReservationIndex index;
@@ -73,6 +74,7 @@ final class RecordStore {
     size = new StateSize();
     matches = new MatchIndex();
     egresses = new EgressIndex();
+    tenantIndex = new TenantIndex();
     sharedRules = new SharedRuleStore(linkLabelCount);
     records = new RecordPages();
     index = new ReservationIndex();
@@ -93,6 +95,7 @@ final class RecordStore {
     size = original.size.copy();
     matches = original.matches.copy();
     egresses = new EgressIndex(original.egresses);
+    tenantIndex = original.tenantIndex.copy();
     sharedRules = new SharedRuleStore(original.sharedRules);
     records = original.records.copy();
     index = original.index.copy();
@@ -347,6 +350,7 @@ final class RecordStore {
     } else if (before != null && after == null) {
       egresses.countRecord(before, -1);
     }
+    tenantIndex.replaceRecord(slot, before, after);
     updateCounts(before, -1);
     updateCounts(after, 1);
     bookings.replaceRecord(before, after);

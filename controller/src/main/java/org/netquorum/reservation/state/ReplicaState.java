@@ -31,6 +31,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
+import org.netquorum.model.Grant;
 import org.netquorum.model.IdentifierFloors;
 import org.netquorum.model.PortGates;
 import org.netquorum.model.RecordBuffer;
@@ -68,6 +69,7 @@ public final class ReplicaState {
   private long watchPositionOffset;
   long timeMillis;
   volatile PortGates gates = PortGates.NONE;
+  volatile Tenants tenants = Tenants.INITIAL;
   boolean areNoticesClosed = true;
   AbandonedReleases abandonedReleases = AbandonedReleases.EMPTY;
 
@@ -110,6 +112,7 @@ public final class ReplicaState {
     copy.areNoticesClosed = areNoticesClosed;
     copy.timeMillis = timeMillis;
     copy.gates = gates;
+    copy.tenants = tenants;
     copy.abandonedReleases = abandonedReleases;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
@@ -160,6 +163,28 @@ public final class ReplicaState {
   /** Callable from any thread. */
   public PortGates getGates() {
     return gates;
+  }
+
+  /** Callable from any thread. */
+  public Tenants getTenants() {
+    return tenants;
+  }
+
+  public TenantIndex getTenantIndex() {
+    return store.tenantIndex;
+  }
+
+  /**
+   * Returns the tenant of the reservation with this stored id, or of one that would get it. A
+   * reservation that is older than the tenant of its prefix stays with the default tenant.
+   */
+  public String getTenantOfId(String id) {
+    String prefix = Grant.getIdPrefix(id);
+    if (prefix.isEmpty() || tenants.findTenant(prefix) == null) {
+      return Grant.DEFAULT_TENANT;
+    }
+    int slot = findSlot(id);
+    return slot == RecordStore.NO_SLOT ? prefix : store.tenantIndex.getTenant(slot);
   }
 
   public ReservationIndex getIndex() {
@@ -263,7 +288,7 @@ public final class ReplicaState {
             !demand.options().allowOverlap()
                 || demand.isEthernet()
                 || isEthernet(slot)
-                || !hasTenant(slot, demand.options().tenant());
+                || !store.tenantIndex.getTenant(slot).equals(demand.options().tenant());
     return findIdAtAnyIngress(
         demand, (switchIndex, match) -> store.matches.findOverlap(switchIndex, match, conflicts));
   }
@@ -302,13 +327,6 @@ public final class ReplicaState {
   /** See {@link MatchIndex#copyNestedPairCounts}. */
   public Int2LongMap copyNestedPairCounts() {
     return store.matches.copyNestedPairCounts();
-  }
-
-  private boolean hasTenant(int slot, String tenant) {
-    EncodedRecord record = Objects.requireNonNull(viewRecord(slot));
-    return record.getOptionsLength() == 0
-        ? tenant.isEmpty()
-        : record.decodeDemand().options().tenant().equals(tenant);
   }
 
   private @Nullable String decodeId(int slot) {
@@ -537,6 +555,7 @@ public final class ReplicaState {
             .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
             .setNoticesClosed(areNoticesClosed)
             .setTimeMillis(timeMillis)
+            .addAllTenants(tenants.listStoredTenants())
             .setWatchPositionOffset(watchPositionOffset);
     abandonedReleases.writeHeader(header);
     if (!gates.isEmpty()) {
@@ -599,6 +618,7 @@ public final class ReplicaState {
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
     timeMillis = header.getTimeMillis();
+    tenants = tenants.withChanges(header.getTenantsList(), List.of());
     gates = gates.withGates(getInventory(), GateCodec.decodeGates(header.getGates()));
     abandonedReleases = AbandonedReleases.readHeader(header, getInventory());
     watchPositionOffset = header.getWatchPositionOffset();

@@ -37,7 +37,6 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.config.ControllerConfig.Credentials;
-import org.netquorum.security.Role;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.token.TokenSource;
 
@@ -236,7 +235,7 @@ public final class ApiServer implements AutoCloseable {
         (context, request) -> {
           authorizer
               .getCaller(request.headers().get(HttpHeaderNames.AUTHORIZATION))
-              .requireRole(Role.READER, false);
+              .authorizeMetrics();
           return HttpResponse.of(
               () -> HttpResponse.of(HttpStatus.OK, textFormat, registry.scrape()),
               context.blockingTaskExecutor());

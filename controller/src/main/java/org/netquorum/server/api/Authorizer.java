@@ -23,6 +23,7 @@ import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.TenantServiceGrpc;
 import org.netquorum.api.ViewServiceGrpc;
 import org.netquorum.model.Grant;
 import org.netquorum.security.Role;
@@ -59,9 +60,27 @@ final class Authorizer implements ServerInterceptor {
           assignRole(ViewServiceGrpc.getWatchTopologyMethod(), Role.READER),
           assignRole(QuorumServiceGrpc.getGetQuorumsMethod(), Role.READER),
           assignRole(ClusterServiceGrpc.getGetStatusMethod(), Role.READER),
+          assignRole(TenantServiceGrpc.getGetTenantMethod(), Role.READER),
           assignRole(CallServiceGrpc.getGetFenceMethod(), Role.READER),
           // Each call of the stream also needs the role of its own method.
           assignRole(CallServiceGrpc.getMultiplexCallsMethod(), Role.READER));
+
+  /** The methods open to the tokens of a named tenant. Their handlers apply the {@link Grant}. */
+  private static final Set<String> TENANT_METHODS =
+      Stream.of(
+              ReservationServiceGrpc.getReserveMethod(),
+              ReservationServiceGrpc.getResizeMethod(),
+              ReservationServiceGrpc.getRerouteMethod(),
+              ReservationServiceGrpc.getReleaseMethod(),
+              ReservationServiceGrpc.getGetReservationMethod(),
+              ReservationServiceGrpc.getListReservationsMethod(),
+              ReservationServiceGrpc.getWatchReservationsMethod(),
+              TenantServiceGrpc.getGetTenantMethod(),
+              ClusterServiceGrpc.getGetStatusMethod(),
+              CallServiceGrpc.getGetFenceMethod(),
+              CallServiceGrpc.getMultiplexCallsMethod())
+          .map(MethodDescriptor::getFullMethodName)
+          .collect(Collectors.toUnmodifiableSet());
 
   /** The methods that a controller also serves while it is cut off from the others. */
   private static final Set<String> METHODS_WITHOUT_QUORUM =
@@ -175,6 +194,13 @@ final class Authorizer implements ServerInterceptor {
     context.log().whenComplete().thenRun(() -> timer.cancel(false));
   }
 
+  private static ApiException createTenantError(Grant grant) {
+    return new ApiException(
+        Reason.PERMISSION_DENIED,
+        "a token of tenant \"%s\" reaches only the reservations of that tenant"
+            .formatted(grant.tenant()));
+  }
+
   private static ApiException createUnverifiedTokenError() {
     return new ApiException(
         Reason.NO_QUORUM,
@@ -196,11 +222,24 @@ final class Authorizer implements ServerInterceptor {
         requireRole(Role.OPERATOR, false); // Its refusal is more specific.
         throw createUnverifiedTokenError();
       }
-      return requireRole(
-          getRequiredRole(method), !METHODS_WITHOUT_QUORUM.contains(method.getFullMethodName()));
+      Grant grant =
+          requireRole(
+              getRequiredRole(method),
+              !METHODS_WITHOUT_QUORUM.contains(method.getFullMethodName()));
+      if (!grant.seesNetwork() && !TENANT_METHODS.contains(method.getFullMethodName())) {
+        throw createTenantError(grant);
+      }
+      return grant;
     }
 
-    Grant requireRole(Role required, boolean needsQuorum) {
+    void authorizeMetrics() {
+      Grant grant = requireRole(Role.READER, /* needsQuorum= */ false);
+      if (!grant.seesNetwork()) {
+        throw createTenantError(grant);
+      }
+    }
+
+    private Grant requireRole(Role required, boolean needsQuorum) {
       if (tokens == null) {
         return Grant.UNRESTRICTED;
       }

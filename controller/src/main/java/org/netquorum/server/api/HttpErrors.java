@@ -31,6 +31,7 @@ final class HttpErrors implements ServerErrorHandler {
               NO_CAPACITY,
               REVISION_MISMATCH,
               MATCH_CONFLICT,
+              QUOTA_EXCEEDED,
               STALE_FENCE ->
               HttpStatus.CONFLICT;
           case NO_QUORUM, STALE_VIEW -> HttpStatus.SERVICE_UNAVAILABLE;

@@ -11,6 +11,7 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.TenantServiceGrpc;
 import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.api.ViewServiceGrpc;
 
@@ -71,6 +72,11 @@ record HttpRoute(
           create(HttpMethod.PUT, "/v1/tokens/{name}", TokenServiceGrpc.getCreateTokenMethod()),
           create(HttpMethod.DELETE, "/v1/tokens/{name}", TokenServiceGrpc.getRevokeTokenMethod()),
           create(HttpMethod.GET, "/v1/tokens", TokenServiceGrpc.getListTokensMethod()),
+          create(HttpMethod.PUT, "/v1/tenants/{name}", TenantServiceGrpc.getPutTenantMethod()),
+          create(HttpMethod.GET, "/v1/tenants/{name}", TenantServiceGrpc.getGetTenantMethod()),
+          create(
+              HttpMethod.DELETE, "/v1/tenants/{name}", TenantServiceGrpc.getDeleteTenantMethod()),
+          create(HttpMethod.GET, "/v1/tenants", TenantServiceGrpc.getListTenantsMethod()),
           create(HttpMethod.GET, "/v1/fence", CallServiceGrpc.getGetFenceMethod()),
           create(HttpMethod.GET, "/v1/status", ClusterServiceGrpc.getGetStatusMethod()));
 

@@ -9,6 +9,7 @@ import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
@@ -19,6 +20,7 @@ import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WriteFence;
+import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
 import org.netquorum.server.status.StatusReporter;
 
@@ -39,7 +41,33 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
-    Replies.reply(observer, () -> CompletableFuture.supplyAsync(status::getStatus, stateThread));
+    boolean seesNetwork = ApiCall.getCurrent().getGrant().seesNetwork();
+    Replies.reply(
+        observer,
+        () ->
+            CompletableFuture.supplyAsync(status::getStatus, stateThread)
+                .thenApply(full -> seesNetwork ? full : extractReadiness(full)));
+  }
+
+  /** Returns only what a client needs to choose a controller. */
+  private static ClusterStatus extractReadiness(ClusterStatus full) {
+    ClusterStatus.Builder readiness =
+        ClusterStatus.newBuilder()
+            .setClusterId(full.getClusterId())
+            .setController(full.getController())
+            .setReadinessOnly(true)
+            .setReady(full.getReady())
+            .setServing(full.getServing());
+    for (ControllerStatus member : full.getControllersList()) {
+      if (member.getId().equals(full.getController())) {
+        readiness
+            .addControllersBuilder()
+            .setId(member.getId())
+            .setAlive(member.getAlive())
+            .setDegradedReason(member.getDegradedReason().isEmpty() ? "" : "slow");
+      }
+    }
+    return readiness.build();
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.model.DemandEdit;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.request.ReservationFilter;
@@ -126,7 +127,7 @@ final class RequestParser {
         request.getWaitFor());
   }
 
-  static ReservationFilter parseFilter(ListReservationsRequest request) {
+  static ReservationFilter parseFilter(ListReservationsRequest request, Grant grant) {
     if (request.getPort() != 0 && request.getSwitch().isEmpty()) {
       throw Arguments.createError(
           "port " + Integer.toUnsignedString(request.getPort()) + " requires switch");
@@ -144,7 +145,10 @@ final class RequestParser {
     return new ReservationFilter(
         state,
         request.getSwitch().isEmpty() ? "" : Arguments.checkName("switch", request.getSwitch()),
-        request.getPort());
+        request.getPort(),
+        request.getTenant().isEmpty()
+            ? grant.tenant()
+            : Arguments.parseIncludedTenant("tenant", request.getTenant(), grant));
   }
 
   private static DemandOptions.@Nullable Protection parseProtection(

@@ -17,6 +17,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.Grant;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
@@ -47,14 +48,15 @@ public final class ReservationEncoder {
     this.isReady = isReady;
   }
 
-  public Reservation encodeReservation(ReservationView view) {
+  public Reservation encodeReservation(ReservationView view, Grant grant) {
     ReservationRecord record = view.record();
     Inventory inventory = view.inventory();
     Demand demand = record.demand();
     TrafficMatch match = demand.match();
     Reservation.Builder reservation =
         Reservation.newBuilder()
-            .setId(record.id())
+            .setId(grant.localizeId(record.id()))
+            .setTenant(Grant.formatTenant(demand.options().tenant()))
             .setSource(inventory.getSwitch(demand.source()).id())
             .setDestination(inventory.getSwitch(demand.destination()).id())
             .setBandwidthMbps(record.bandwidthMbps())

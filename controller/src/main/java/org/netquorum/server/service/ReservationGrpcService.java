@@ -20,6 +20,7 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.WatchReservationsRequest;
+import org.netquorum.model.Grant;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.ReservationManager;
 import org.netquorum.reservation.ReservationView;
@@ -62,35 +63,38 @@ public final class ReservationGrpcService
 
   @Override
   public void reserve(ReserveRequest request, StreamObserver<Reservation> observer) {
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () -> {
           WriteRequest write = RequestParser.parseReserve(request);
           checkPriority(request.hasPriority(), request.getPriority());
           return submitWrite(request.getDryRun() ? write.toDryRun() : write)
-              .thenApply(view -> encodeReserveResult(view.orElseThrow()));
+              .thenApply(view -> encodeReserveResult(view.orElseThrow(), grant));
         });
   }
 
   @Override
   public void resize(ResizeRequest request, StreamObserver<Reservation> observer) {
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () -> {
           WriteRequest write = RequestParser.parseResize(request);
           checkPriority(request.hasPriority(), request.getPriority());
           return submitWrite(write)
-              .thenApply(view -> encoder.encodeReservation(view.orElseThrow()));
+              .thenApply(view -> encoder.encodeReservation(view.orElseThrow(), grant));
         });
   }
 
   @Override
   public void reroute(RerouteRequest request, StreamObserver<Reservation> observer) {
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () ->
             submitWrite(RequestParser.parseReroute(request))
-                .thenApply(view -> encoder.encodeReservation(view.orElseThrow())));
+                .thenApply(view -> encoder.encodeReservation(view.orElseThrow(), grant)));
   }
 
   @Override
@@ -108,23 +112,28 @@ public final class ReservationGrpcService
 
   @Override
   public void getReservation(GetReservationRequest request, StreamObserver<Reservation> observer) {
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () -> {
           CompletableFuture<ReservationView> reply = new CompletableFuture<>();
           manager.submitRead(
-              ApiCall.getCurrent().getClient(), Arguments.checkName("id", request.getId()), reply);
-          return reply.thenApply(encoder::encodeReservation);
+              ApiCall.getCurrent().getClient(),
+              Arguments.resolveId(grant, request.getId()),
+              grant,
+              reply);
+          return reply.thenApply(view -> encoder.encodeReservation(view, grant));
         });
   }
 
   @Override
   public void listReservations(
       ListReservationsRequest request, StreamObserver<ListReservationsResponse> observer) {
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () -> {
-          ReservationFilter filter = RequestParser.parseFilter(request);
+          ReservationFilter filter = RequestParser.parseFilter(request, grant);
           int firstSlot = RequestParser.parsePageToken(request.getPageToken());
           int pageSize = RequestParser.parsePageSize(request.getPageSize(), 1000, 10_000);
           return ApiCall.getCurrent()
@@ -137,7 +146,7 @@ public final class ReservationGrpcService
                                   manager
                                       .getReader()
                                       .listReservations(filter, firstSlot, pageSize, reply))
-                          .thenApplyAsync(this::encodePage, backgroundPool));
+                          .thenApplyAsync(page -> encodePage(page, grant), backgroundPool));
         });
   }
 
@@ -181,12 +190,12 @@ public final class ReservationGrpcService
     return handedReply;
   }
 
-  private Reservation encodeReserveResult(ReservationView view) {
-    Reservation reservation = encoder.encodeReservation(view);
+  private Reservation encodeReserveResult(ReservationView view, Grant grant) {
+    Reservation reservation = encoder.encodeReservation(view, grant);
     return view.isPreview() ? reservation.toBuilder().clearState().build() : reservation;
   }
 
-  private ListReservationsResponse encodePage(ReservationReader.Page page) {
+  private ListReservationsResponse encodePage(ReservationReader.Page page, Grant grant) {
     EncodedPage response = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);
     int nextSlot = page.nextSlot();
     int pageBytes = 0;
@@ -195,7 +204,7 @@ public final class ReservationGrpcService
         nextSlot = view.record().slot();
         break;
       }
-      Reservation reservation = encoder.encodeReservation(view);
+      Reservation reservation = encoder.encodeReservation(view, grant);
       response.addElement(reservation);
       pageBytes += reservation.getSerializedSize();
     }

@@ -17,6 +17,7 @@ import org.netquorum.api.RevokeTokenResponse;
 import org.netquorum.api.Token;
 import org.netquorum.api.TokenServiceGrpc;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.WriteFence;
@@ -51,6 +52,9 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
               TokenTable.createRecord(name, role, TokenFile.computeHash(secret)).toBuilder();
           if (request.hasHighestPriority()) {
             token.setHighestPriority(parseHighestPriority(request.getHighestPriority(), role));
+          }
+          if (!request.getTenant().isEmpty()) {
+            token.setTenant(parseTenant(request, role));
           }
           return tokens
               .createToken(token.build(), fence)
@@ -129,9 +133,29 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
             DemandOptions.DEFAULT_PRIORITY);
   }
 
+  private static String parseTenant(CreateTokenRequest request, Role role) {
+    String tenant = request.getTenant();
+    boolean isAll = tenant.equals(Grant.ALL_TENANTS);
+    if (role == (isAll ? Role.APPLICATION : Role.OPERATOR)) {
+      throw Arguments.createError(
+          "tenant \"%s\" is not valid with the role %s".formatted(tenant, role.getName()));
+    }
+    // All tokens must fit one log entry.
+    Arguments.checkRange(
+        "the byte count of name and tenant",
+        request.getNameBytes().size() + request.getTenantBytes().size(),
+        0,
+        Arguments.MAX_NAME_BYTES);
+    return isAll ? tenant : Arguments.parseTenant("tenant", tenant);
+  }
+
   private static Token encodeToken(TokenRecord token) {
+    String tenant = TokenTable.getGrant(token).tenant();
     Token.Builder encoded =
-        Token.newBuilder().setName(token.getName()).setRole(TokenTable.getRole(token).getName());
+        Token.newBuilder()
+            .setName(token.getName())
+            .setRole(TokenTable.getRole(token).getName())
+            .setTenant(tenant == null ? Grant.ALL_TENANTS : Grant.formatTenant(tenant));
     if (token.hasHighestPriority()) {
       encoded.setHighestPriority(token.getHighestPriority());
     }

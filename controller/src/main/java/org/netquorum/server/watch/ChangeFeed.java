@@ -1,5 +1,6 @@
 package org.netquorum.server.watch;
 
+import com.google.common.collect.Iterators;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.RemovalBarrier;
@@ -101,7 +103,12 @@ public abstract class ChangeFeed<T, M> {
   /** Returns a {@code resume_index} minus its log index. State thread only. */
   abstract long getPositionOffset();
 
-  abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex);
+  /** Returns whether a watcher with {@code grant} gets {@code change}. */
+  boolean isIncluded(T change, Grant grant) {
+    return true;
+  }
+
+  abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex, Grant grant);
 
   final void addChange(long index, int[] encodedChange) {
     System.arraycopy(
@@ -152,6 +159,7 @@ public abstract class ChangeFeed<T, M> {
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
   private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
       throws InterruptedException {
+    Grant grant = call.getGrant();
     Cursor cursor = new Cursor(resumeIndex, 0, false, null);
     long progressNanos = stateThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
@@ -179,10 +187,15 @@ public abstract class ChangeFeed<T, M> {
           progressNanos = sendNanos;
         }
         case Changes<T>(ChangeBuffer.Batch<T> batch, long batchPosition) -> {
-          if (!batch.changes().isEmpty() || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
+          List<T> included =
+              batch.changes().stream().filter(change -> isIncluded(change, grant)).toList();
+          boolean endsPartialEntry = cursor.partialCount() > 0 && !batch.isPartial();
+          if (!included.isEmpty()
+              || endsPartialEntry
+              || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
             StallTimeout.waitUntilReady(stream, stateThread::getNanos);
             stream.onNext(
-                encodeMessage(batch.changes(), false, batch.isPartial() ? 0 : batchPosition));
+                encodeMessage(included, false, batch.isPartial() ? 0 : batchPosition, grant));
             sendNanos = stateThread.getNanos();
           }
           cursor =
@@ -208,7 +221,10 @@ public abstract class ChangeFeed<T, M> {
     long copyBytes = getCapturedElementBytes() * state.elements().estimateSize();
     try (state) {
       call.addBytes(copyBytes);
-      Iterator<T> remaining = Spliterators.iterator(state.elements());
+      Grant grant = call.getGrant();
+      Iterator<T> remaining =
+          Iterators.filter(
+              Spliterators.iterator(state.elements()), change -> isIncluded(change, grant));
       boolean isFirst = true;
       do {
         StallTimeout.waitUntilReady(stream, stateThread::getNanos, state.transfer()::checkOpen);
@@ -218,7 +234,8 @@ public abstract class ChangeFeed<T, M> {
           changes.add(remaining.next());
           weight += getWeight(changes.getLast());
         }
-        stream.onNext(encodeMessage(changes, isFirst, remaining.hasNext() ? 0 : state.position()));
+        stream.onNext(
+            encodeMessage(changes, isFirst, remaining.hasNext() ? 0 : state.position(), grant));
         isFirst = false;
       } while (remaining.hasNext() && !stream.isCancelled());
     } finally {

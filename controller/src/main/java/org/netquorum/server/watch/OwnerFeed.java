@@ -8,6 +8,7 @@ import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -117,7 +118,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
-  OwnerEvents encodeMessage(List<Change> changes, boolean reset, long resumeIndex) {
+  OwnerEvents encodeMessage(List<Change> changes, boolean reset, long resumeIndex, Grant grant) {
     OwnerEvents.Builder events =
         OwnerEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     for (Change change : changes) {

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.netquorum.api.Reservation;
@@ -13,6 +13,7 @@ import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Grant;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.RecordCodec;
 import org.netquorum.model.ReservationRecord;
@@ -54,7 +55,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
 
   private final ReservationTable table;
   private final LongSupplier positionOffset;
-  private final Function<ReservationView, Reservation> encoder;
+  private final BiFunction<ReservationView, Grant, Reservation> encoder;
   private Inventory lastInventory;
 
   public ReservationFeed(
@@ -62,7 +63,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       ReplicatedLog log,
       ReservationTable table,
       LongSupplier positionOffset,
-      Function<ReservationView, Reservation> encoder) {
+      BiFunction<ReservationView, Grant, Reservation> encoder) {
     super(stateThread, log, table, StateClass.RESERVATION, Change::decode);
     this.table = table;
     this.positionOffset = positionOffset;
@@ -158,6 +159,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   @Override
+  boolean isIncluded(Change change, Grant grant) {
+    return grant.includesTenant(change.record().demand().options().tenant());
+  }
+
+  @Override
   int getWeight(Change change) {
     return 1
         + change.record().listHeldPaths().stream().mapToInt(path -> path.links().length).sum()
@@ -166,7 +172,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   @Override
-  ReservationEvents encodeMessage(List<Change> changes, boolean reset, long resumeIndex) {
+  ReservationEvents encodeMessage(
+      List<Change> changes, boolean reset, long resumeIndex, Grant grant) {
     ReservationEvents.Builder events =
         ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     // A message has the newest state of each id; watchers apply its releases first.
@@ -175,7 +182,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       ReservationRecord record = change.record();
       if (record.phase() == Phase.RELEASED) {
         latest.remove(record.id());
-        events.addReleasedIds(record.id());
+        events.addReleasedIds(grant.localizeId(record.id()));
       } else {
         latest.put(record.id(), change);
       }
@@ -189,7 +196,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
                         change.record(),
                         table.getInventory(),
                         change.record().isConfirmed(),
-                        change.delayMicros()))));
+                        change.delayMicros()),
+                    grant)));
     return events.build();
   }
 }

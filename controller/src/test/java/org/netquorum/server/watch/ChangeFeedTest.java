@@ -33,6 +33,7 @@ import org.netquorum.api.WatchReservationsRequest;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.Grant;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationIndex;
@@ -124,7 +125,8 @@ class ChangeFeedTest {
         }
 
         @Override
-        OwnerEvents encodeMessage(List<Integer> epochs, boolean reset, long resumeIndex) {
+        OwnerEvents encodeMessage(
+            List<Integer> epochs, boolean reset, long resumeIndex, Grant grant) {
           OwnerEvents.Builder events =
               OwnerEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
           for (int epoch : epochs) {
@@ -172,7 +174,7 @@ class ChangeFeedTest {
             log,
             createTable(),
             () -> 0,
-            view -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
+            (view, _) -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
     for (int step = 0; step < 2; step++) {
       inventory = createInventory(20 + 10 * step, ENTRY_INDEX + step);
       listeners.forEach(listener -> listener.onInventoryChanged(inventory));

@@ -28,6 +28,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.api.WatchOwnersRequest;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.runtime.Scheduler;
@@ -96,7 +97,8 @@ class StallTimeoutTest {
         }
 
         @Override
-        OwnerEvents encodeMessage(List<Integer> epochs, boolean reset, long resumeIndex) {
+        OwnerEvents encodeMessage(
+            List<Integer> epochs, boolean reset, long resumeIndex, Grant grant) {
           OwnerEvents.Builder events = OwnerEvents.newBuilder();
           epochs.forEach(epoch -> events.addChanged(SwitchOwner.newBuilder().setEpoch(epoch)));
           return events.build();

@@ -1,0 +1,49 @@
+package org.netquorum.reservation.admission;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.TenantIndex;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.StoredTenant;
+
+/**
+ * Keeps each request within the ids, endpoints and quotas of its tenant (journal/tenants.md). The
+ * state includes all earlier decisions, so quotas are exact.
+ */
+record TenantRules(ReplicaState state) {
+  /** Returns whether the id belongs to another tenant than the caller's, in use or not. */
+  boolean isForeignId(Request request) {
+    return request.hasTenant() && !request.getTenant().equals(state.getTenantOfId(request.getId()));
+  }
+
+  /** Returns the refusal of a new reservation, or null. */
+  @Nullable Outcome checkCreation(Demand demand, long bandwidthMbps) {
+    String tenant = demand.options().tenant();
+    StoredTenant limits = getLimits(tenant);
+    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand) != null) {
+      return Outcome.ENDPOINT_DENIED;
+    }
+    TenantIndex usage = state.getTenantIndex();
+    return (limits.hasMaxReservations()
+                && usage.getReservationCount(tenant) >= limits.getMaxReservations())
+            || exceedsBandwidth(tenant, bandwidthMbps)
+        ? Outcome.QUOTA_EXCEEDED
+        : null;
+  }
+
+  /** A tenant that is above a lowered quota can still shrink and edit its reservations. */
+  boolean exceedsBandwidth(String tenant, long addedMbps) {
+    StoredTenant limits = getLimits(tenant);
+    return limits.hasMaxMbps()
+        && addedMbps > 0
+        && state.getTenantIndex().getReservedMbps(tenant) + addedMbps > limits.getMaxMbps();
+  }
+
+  /** A tenant exists for as long as it has a reservation. */
+  private StoredTenant getLimits(String tenant) {
+    return Objects.requireNonNull(state.getTenants().findTenant(tenant), tenant);
+  }
+}

@@ -1,0 +1,115 @@
+package org.netquorum.reservation.state;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.Grant;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.wire.StoredTenant;
+
+/**
+ * An immutable version of the tenants' limits. An inventory change carries each modification, so
+ * the inventory's revision also identifies this version.
+ */
+public final class Tenants {
+  public static final int WHOLE_SWITCH = 0;
+
+  static final Tenants INITIAL = new Tenants(Map.of()).withChanges(List.of(), List.of());
+
+  private record Entry(StoredTenant limits, ImmutableSetMultimap<String, Integer> portsBySwitch) {
+    static Entry of(StoredTenant tenant) {
+      ImmutableSetMultimap.Builder<String, Integer> ports = ImmutableSetMultimap.builder();
+      for (int index = 0; index < tenant.getEndpointSwitchesCount(); index++) {
+        ports.put(tenant.getEndpointSwitches(index), tenant.getEndpointPorts(index));
+      }
+      return new Entry(tenant, ports.build());
+    }
+
+    boolean containsEndpoint(String switchId, int port) {
+      Set<Integer> ports = portsBySwitch.get(switchId);
+      return ports.contains(port) || ports.contains(WHOLE_SWITCH);
+    }
+
+    boolean overlapsEndpoint(String switchId, int port) {
+      return port == WHOLE_SWITCH
+          ? portsBySwitch.containsKey(switchId)
+          : containsEndpoint(switchId, port);
+    }
+  }
+
+  private final Map<String, Entry> entriesByName;
+
+  private Tenants(Map<String, Entry> entriesByName) {
+    this.entriesByName = entriesByName;
+  }
+
+  Tenants withChanges(List<StoredTenant> changed, List<String> removedNames) {
+    Map<String, Entry> entries = new HashMap<>(entriesByName);
+    removedNames.forEach(entries::remove);
+    changed.forEach(tenant -> entries.put(tenant.getName(), Entry.of(tenant)));
+    entries.putIfAbsent(Grant.DEFAULT_TENANT, Entry.of(StoredTenant.getDefaultInstance()));
+    return new Tenants(entries);
+  }
+
+  public @Nullable StoredTenant findTenant(String name) {
+    Entry entry = entriesByName.get(name);
+    return entry == null ? null : entry.limits();
+  }
+
+  /** Returns all tenants in the order of their stored names, and so the default one first. */
+  public List<StoredTenant> listTenants() {
+    return entriesByName.keySet().stream().sorted().map(this::getEntry).map(Entry::limits).toList();
+  }
+
+  /** Returns what a snapshot must hold: all but a default tenant without limits. */
+  List<StoredTenant> listStoredTenants() {
+    return listTenants().stream()
+        .filter(tenant -> !tenant.equals(StoredTenant.getDefaultInstance()))
+        .toList();
+  }
+
+  /** Describes an end of {@code demand} that its tenant may not use, or returns null. */
+  public @Nullable String findDeniedEndpoint(Inventory inventory, Demand demand) {
+    Entry entry = getEntry(demand.options().tenant());
+    if (entry.portsBySwitch().isEmpty() && entry.limits().getName().isEmpty()) {
+      return null;
+    }
+    TrafficMatch match = demand.match();
+    String denied =
+        findDeniedEndpoint(
+            entry,
+            inventory.getSwitch(demand.source()).id(),
+            match == null ? WHOLE_SWITCH : match.inPort());
+    return denied != null
+        ? denied
+        : findDeniedEndpoint(
+            entry,
+            inventory.getSwitch(demand.destination()).id(),
+            match == null ? WHOLE_SWITCH : match.egressPort());
+  }
+
+  private @Nullable String findDeniedEndpoint(Entry entry, String switchId, int port) {
+    boolean isPermitted =
+        entry.portsBySwitch().isEmpty()
+            ? entriesByName.values().stream()
+                .noneMatch(other -> other.overlapsEndpoint(switchId, port))
+            : entry.containsEndpoint(switchId, port);
+    if (isPermitted) {
+      return null;
+    }
+    return port == WHOLE_SWITCH
+        ? "the whole switch \"%s\", which an end without a port in the match needs,"
+            .formatted(switchId)
+        : "port %s of switch \"%s\"".formatted(Integer.toUnsignedString(port), switchId);
+  }
+
+  private Entry getEntry(String name) {
+    Entry entry = entriesByName.get(name);
+    return entry == null ? Entry.of(StoredTenant.newBuilder().setName(name).build()) : entry;
+  }
+}

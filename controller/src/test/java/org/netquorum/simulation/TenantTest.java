@@ -1,0 +1,255 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.DeleteTenantRequest;
+import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.GetTenantRequest;
+import org.netquorum.api.ListReservationsRequest;
+import org.netquorum.api.Match;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.Tenant;
+import org.netquorum.api.TenantEndpoint;
+import org.netquorum.api.TenantServiceGrpc;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
+
+/** The ids, endpoints and quotas of tenants, with whole controllers in virtual time. */
+class TenantTest extends ThreeRouteFixture {
+  @BeforeEach
+  void createTenants() {
+    startCluster();
+    putTenant(Tenant.newBuilder().setName("red"));
+    putTenant(Tenant.newBuilder().setName("blue"));
+  }
+
+  @Test
+  void eachTenantHasItsOwnIds() {
+    ReserveRequest request = createRequest("r", 10, 9000).toBuilder().setRequestId(7).build();
+    for (String tenant : List.of("red", "blue", Grant.DEFAULT_TENANT)) {
+      useTenant(tenant);
+      assertEquals(List.of(), listReservations());
+      assertGetRefused("r");
+      Reservation created = reserve(request);
+      assertEquals("r", created.getId());
+      assertEquals(Grant.formatTenant(tenant), created.getTenant());
+      assertEquals(List.of(created), listReservations());
+    }
+    useTenant("blue");
+    assertGetRefused("red:r");
+    release("r");
+
+    deployment.setGrant(Grant.UNRESTRICTED);
+    assertEquals(Map.of("red:r", "axb", "r", "axb"), readPaths());
+    assertEquals(List.of("red:r"), listIds("red"));
+    assertEquals(List.of("r"), listIds("default"));
+    assertEquals("blue", reserve(createRequest("blue:s", 1, 9000)).getTenant());
+  }
+
+  @Test
+  void defaultTenantCannotReachAStoredIdEvenByRepeatingARequest() {
+    useTenant("red");
+    reserve(createRequest("r", 10, 9000).toBuilder().setRequestId(7).build());
+    useTenant(Grant.DEFAULT_TENANT);
+    for (String id : List.of("red:r", "red:absent")) {
+      assertGetRefused(id);
+      assertReserveRefused(
+          Reason.PERMISSION_DENIED,
+          "belong to that tenant",
+          createRequest(id, 10, 9000).toBuilder().setRequestId(7));
+      assertCallRefused(
+          Reason.PERMISSION_DENIED,
+          "belong to that tenant",
+          ReservationServiceGrpc.getReleaseMethod(),
+          ReleaseRequest.newBuilder().setId(id).build());
+    }
+    assertCallRefused(
+        Reason.PERMISSION_DENIED,
+        "not the tenant of this token",
+        ReservationServiceGrpc.getListReservationsMethod(),
+        ListReservationsRequest.newBuilder().setTenant("red").build());
+  }
+
+  @Test
+  void reservationThatIsOlderThanTheTenantOfItsPrefixStaysWithTheDefaultTenant() {
+    useTenant(Grant.DEFAULT_TENANT);
+    reserve(createRequest("green:r", 10, 9000));
+    useTenant("green");
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "does not exist", createRequest("s", 10, 9000).toBuilder());
+    putTenant(Tenant.newBuilder().setName("green"));
+    useTenant("green");
+    assertGetRefused("r");
+    assertEquals(List.of(), listReservations());
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "older than", createRequest("r", 10, 9000).toBuilder());
+    useTenant(Grant.DEFAULT_TENANT);
+    release("green:r");
+  }
+
+  @Test
+  void refusalsNameNeitherOtherTenantsNorLinks() {
+    useTenant("red");
+    reserve(createMatching("secret", 10, 11).setBandwidthMbps(900).build());
+    ReserveRequest.Builder overlapping = createMatching("r", 10, 11).setAllowOverlap(true);
+    overlapping.getMatchBuilder().setVlan(5);
+    assertReserveRefused(
+        Reason.MATCH_CONFLICT, "\"secret\"", overlapping.clone().setAllowOverlap(false));
+    reserve(overlapping.build());
+
+    useTenant("blue");
+    overlapping.getMatchBuilder().setVlan(6);
+    assertReserveRefused(Reason.MATCH_CONFLICT, "another reservation", overlapping);
+    assertReserveRefused(Reason.ALREADY_EXISTS, "another reservation", createMatching("r", 10, 11));
+    String message =
+        assertReserveRefused(
+            Reason.NO_CAPACITY, "at most 99 Mbit/s", createRequest("r", 500, 2000).toBuilder());
+    assertFalse(message.contains("link"), message);
+  }
+
+  @Test
+  void reservationsStartAndEndOnlyAtTheTenantsEndpoints() {
+    putTenant(
+        Tenant.newBuilder()
+            .setName("red")
+            .addEndpoints(TenantEndpoint.newBuilder().setSwitch("a").setPort(10))
+            .addEndpoints(TenantEndpoint.newBuilder().setSwitch("b")));
+    useTenant("red");
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "port 12 of switch \"a\"", createMatching("r", 12, 11));
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "whole switch \"a\"", createRequest("r", 1, 9000).toBuilder());
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED,
+        "port 11 of switch \"x\"",
+        createMatching("r", 10, 11).setDestination("x").setDryRun(true));
+    reserve(createMatching("r", 10, 11).build());
+
+    useTenant("blue");
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "port 12 of switch \"b\"", createMatching("r", 12, 12));
+    reserve(createMatching("r", 12, 12).setDestination("x").build());
+    useTenant(Grant.DEFAULT_TENANT);
+    reserve(createRequest("r", 1, 9000));
+  }
+
+  @Test
+  void quotasAreExactUnderConcurrentRequests() {
+    putTenant(Tenant.newBuilder().setName("red").setMaxMbps(55));
+    putTenant(Tenant.newBuilder().setName("blue").setMaxReservations(3));
+    for (Map.Entry<String, Integer> expected : List.of(Map.entry("red", 5), Map.entry("blue", 3))) {
+      useTenant(expected.getKey());
+      var calls =
+          IntStream.range(0, 30)
+              .mapToObj(index ->
+                  deployment.startCall(
+                      1 + index % 3,
+                      ReservationServiceGrpc.getReserveMethod(),
+                      createRequest("r" + index, 10, 9000)))
+              .toList();
+      long refusedCount =
+          calls.stream()
+              .filter(call -> call.awaitCompletion().getReason() == Reason.QUOTA_EXCEEDED)
+              .count();
+      assertEquals(30 - expected.getValue(), refusedCount);
+      assertEquals(expected.getValue(), listReservations().size());
+      assertEquals(10L * expected.getValue(), getTenant(expected.getKey()).getReservedMbps());
+    }
+  }
+
+  @Test
+  void tenantAboveALoweredQuotaCanShrinkButNotGrow() {
+    useTenant("red");
+    reserve(createRequest("r", 50, 9000));
+    putTenant(Tenant.newBuilder().setName("red").setMaxMbps(20));
+    useTenant("red");
+    assertCallRefused(
+        Reason.QUOTA_EXCEEDED,
+        "reserved_mbps 50 of max_mbps 20",
+        ReservationServiceGrpc.getResizeMethod(),
+        createResize(51));
+    for (long bandwidthMbps : List.of(30L, 10L, 20L)) {
+      call(ReservationServiceGrpc.getResizeMethod(), createResize(bandwidthMbps));
+    }
+    release("r");
+    reserve(createRequest("s", 20, 9000));
+  }
+
+  @Test
+  void tenantWithReservationsIsNotDeleted() {
+    reserve(createRequest("red:r", 1, 9000));
+    DeleteTenantRequest request = DeleteTenantRequest.newBuilder().setName("red").build();
+    assertCallRefused(
+        Reason.INVALID_ARGUMENT,
+        "reservation_count of 1",
+        TenantServiceGrpc.getDeleteTenantMethod(),
+        request);
+    release("red:r");
+    call(TenantServiceGrpc.getDeleteTenantMethod(), request);
+    assertCallRefused(Reason.NOT_FOUND, "red", TenantServiceGrpc.getDeleteTenantMethod(), request);
+  }
+
+  private void useTenant(String tenant) {
+    deployment.setGrant(new Grant(tenant, DemandOptions.DEFAULT_PRIORITY));
+  }
+
+  private void putTenant(Tenant.Builder tenant) {
+    deployment.setGrant(Grant.UNRESTRICTED);
+    call(TenantServiceGrpc.getPutTenantMethod(), tenant.build());
+  }
+
+  private Tenant getTenant(String name) {
+    return call(
+        TenantServiceGrpc.getGetTenantMethod(),
+        GetTenantRequest.newBuilder().setName(name).build());
+  }
+
+  private static ReserveRequest.Builder createMatching(String id, int inPort, int egressPort) {
+    return createRequest(id, 1, 9000).toBuilder()
+        .setMatch(Match.newBuilder().setInPort(inPort).setEgressPort(egressPort));
+  }
+
+  private static ResizeRequest createResize(long bandwidthMbps) {
+    return ResizeRequest.newBuilder().setId("r").setBandwidthMbps(bandwidthMbps).build();
+  }
+
+  private void release(String id) {
+    ReleaseRequest request = ReleaseRequest.newBuilder().setId(id).build();
+    assertEquals(id, call(ReservationServiceGrpc.getReleaseMethod(), request).getId());
+  }
+
+  private List<String> listIds(String tenant) {
+    return call(
+            ReservationServiceGrpc.getListReservationsMethod(),
+            ListReservationsRequest.newBuilder().setTenant(tenant).build())
+        .getReservationsList()
+        .stream()
+        .map(Reservation::getId)
+        .toList();
+  }
+
+  private void assertGetRefused(String id) {
+    assertCallRefused(
+        Reason.NOT_FOUND,
+        "no reservation has id \"" + id + "\"",
+        ReservationServiceGrpc.getGetReservationMethod(),
+        GetReservationRequest.newBuilder().setId(id).build());
+  }
+
+  private String assertReserveRefused(
+      Reason expected, String text, ReserveRequest.Builder request) {
+    return assertCallRefused(
+        expected, text, ReservationServiceGrpc.getReserveMethod(), request.build());
+  }
+}
