@@ -245,3 +245,11 @@ This review did not rerun the deleted scripts.
 | `DatapathContract`, `testbed.py` | Larger socket buffers, results without standard error | Every frame must still arrive. A stall of the switch of more than 90 frames no longer shows as a loss |
 | `DatapathContract` (upgrades) | Pinned to per-hop paths | The old releases have no others |
 | `InventoryAgeTest`, `OwnershipManagerTest`, `MeterOwnershipTest`, `SwitchFaultTest` | Scoped waits, a takeover in 0.6 s instead of 4 s, unlisted foreign rules, a direction without shared rules | As strict or stricter |
+
+### Made strict again
+
+| Test | Now |
+|---|---|
+| `FinalStateCheck` | The rule count is exact. The audit lists the egress rules; one that no trace shows needs a `DOWN` reservation with its port, and must have no equal. Only the port of an Ethernet service is not compared |
+| `FinalAudit` | Reviewed: its wait cannot hide a lasting orphan, since the verdict needs equal listings and no ingress change around the dump. It now also waits for a connected switch without a master, whose counts stay constant |
+| `Convergence.hasFreeLabel` | Unchanged. Admission limits the paths of a link to its label count in both path forms, and `ExactAdmission` checks both sides of that limit |

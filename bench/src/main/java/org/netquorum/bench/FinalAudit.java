@@ -37,7 +37,7 @@ import org.netquorum.history.wire.SwitchAudit;
 final class FinalAudit {
   private static final long SETTLE_TIMEOUT_MICROS = 60_000_000;
 
-  /** How long the number of pending reservations must be constant if it does not reach 0. */
+  /** How long all counts must be constant while a reservation is pending or a master is missing. */
   private static final long STABLE_MICROS = 10_000_000;
 
   /**
@@ -91,6 +91,7 @@ final class FinalAudit {
                 (long) status.getPendingReservationCount(),
                 (long) status.getDownReservationCount(),
                 (long) status.getReservationCount(),
+                (long) switches.getMasteredSwitchCount(),
                 switches.getRuleCount(),
                 switches.getGateCount(),
                 switches.getMeterCount());
@@ -98,8 +99,11 @@ final class FinalAudit {
           previous = counts;
           changeMicros = MicrosClock.getMicros();
         }
-        if (MicrosClock.getMicros() - changeMicros
-            > (counts.getFirst() == 0 ? IDLE_MICROS : STABLE_MICROS)) {
+        // A switch without a master keeps its unused rules, and changes no count meanwhile.
+        boolean awaitsWork =
+            status.getPendingReservationCount() > 0
+                || switches.getMasteredSwitchCount() < switches.getConnectedSwitchCount();
+        if (MicrosClock.getMicros() - changeMicros > (awaitsWork ? STABLE_MICROS : IDLE_MICROS)) {
           return;
         }
       }
@@ -235,8 +239,20 @@ final class FinalAudit {
                     .setSwitch(network.findSwitch(tables.getSwitch()))
                     .setDown(!tables.getUp())
                     .addAllGatedPorts(tables.getGatedPortsList())
+                    .addAllEgressRules(listEgressRules(tables))
                     .setRuleCount(tables.getRulesCount())
                     .setMeterCount(tables.getMetersKbpsCount())));
+  }
+
+  private static List<SwitchAudit.EgressRule> listEgressRules(SwitchTables tables) {
+    return tables.getRulesList().stream()
+        .filter(rule -> rule.getTableId() != 0 && rule.getInLabel() != 0 && rule.getOutLabel() == 0)
+        .map(rule ->
+            SwitchAudit.EgressRule.newBuilder()
+                .setLabel(rule.getInLabel())
+                .setOutPort(rule.getOutPort())
+                .build())
+        .toList();
   }
 
   /** Appends what was read, and the footer. */

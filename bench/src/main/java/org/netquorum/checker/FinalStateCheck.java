@@ -1,5 +1,9 @@
 package org.netquorum.checker;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,6 +22,7 @@ import org.netquorum.history.wire.PacketTrace;
 import org.netquorum.history.wire.PacketTrace.Origin;
 import org.netquorum.history.wire.ReservationValue;
 import org.netquorum.history.wire.SwitchAudit;
+import org.netquorum.history.wire.SwitchAudit.EgressRule;
 
 /**
  * After the run, rules, meters and bookings equal the committed paths.
@@ -37,6 +42,8 @@ final class FinalStateCheck {
     }
   }
 
+  private static final int FIRST_SEGMENT_LABEL = 1 << 19;
+
   private final History history;
   private final NetworkIndex network;
   private final Outages outages;
@@ -44,6 +51,7 @@ final class FinalStateCheck {
   private final Finding orphans = new Finding("final no orphan rule", "switches");
   private final Finding bookings = new Finding("final no leaked bandwidth", "link directions");
   private final Map<String, ReservationValue> reservations = new HashMap<>();
+  private final LongOpenHashSet tracedSharedRules = new LongOpenHashSet();
 
   private FinalStateCheck(History history, Outages outages) {
     this.outages = outages;
@@ -66,6 +74,7 @@ final class FinalStateCheck {
 
   private void checkAudit(Entry footer) {
     reservations.clear();
+    tracedSharedRules.clear();
     for (Entry entry : history.getEntries(Entry.EventCase.CALL)) {
       if (History.isListedBy(entry, footer)) {
         reservations.put(entry.getCall().getId(), entry.getCall().getReply());
@@ -217,7 +226,6 @@ final class FinalStateCheck {
   /** Adds each shared rule of the final traces once, and returns the paths that use them. */
   private Set<TracedPath> countSharedRules(int[] ruleCounts) {
     Set<TracedPath> segmentPaths = new HashSet<>();
-    LongOpenHashSet rules = new LongOpenHashSet();
     for (Entry entry : history.getEntries(Entry.EventCase.PACKET_TRACE)) {
       PacketTrace trace = entry.getPacketTrace();
       if (!trace.getFinal() || trace.getSharedRulesCount() == 0) {
@@ -226,7 +234,7 @@ final class FinalStateCheck {
       segmentPaths.add(TracedPath.of(trace));
       for (int offset = 0; offset < trace.getSharedRulesCount(); offset += 2) {
         int switchIndex = trace.getSharedRules(offset);
-        if (rules.add((long) switchIndex << 32 | trace.getSharedRules(offset + 1))) {
+        if (tracedSharedRules.add(createRuleKey(switchIndex, trace.getSharedRules(offset + 1)))) {
           ruleCounts[switchIndex]++;
         }
       }
@@ -238,8 +246,7 @@ final class FinalStateCheck {
     int[] ruleCounts = new int[network.getSwitchCount()];
     int[] meterCounts = new int[network.getSwitchCount()];
     Set<TracedPath> segmentPaths = countSharedRules(ruleCounts);
-    int[] downCounts = new int[network.getSwitchCount()];
-    Set<Integer> segmentEgresses = new HashSet<>();
+    ListMultimap<Integer, Integer> downPortsBySwitch = ArrayListMultimap.create();
     reservations.forEach((id, twoWay) -> {
       listTracedPaths(id, twoWay)
           .forEach((path, value) -> {
@@ -247,10 +254,10 @@ final class FinalStateCheck {
               ruleCounts[value.getSource()]++; // The ingress rule, or the drop rule if it is DOWN.
               meterCounts[value.getSource()] += value.getHopsCount() > 0 ? 1 : 0;
             }
-            downCounts[value.getDestination()] += value.getHopsCount() == 0 ? 1 : 0;
-            if (segmentPaths.contains(path)) {
-              segmentEgresses.add(value.getDestination());
-            } else {
+            if (value.getHopsCount() == 0) {
+              downPortsBySwitch.put(value.getDestination(), value.getServicePort());
+            }
+            if (!segmentPaths.contains(path)) {
               Arrays.stream(network.getDirections(value))
                   .forEach(direction -> ruleCounts[network.getTarget(direction)]++);
             }
@@ -259,12 +266,8 @@ final class FinalStateCheck {
     for (SwitchAudit audit : audits) {
       int index = audit.getSwitch();
       orphans.addEvidence(1);
-      // A DOWN reservation may keep its service rule and the end of a segment, which no trace
-      // shows.
-      int keptCount =
-          downCounts[index] + (downCounts[index] > 0 && !segmentEgresses.contains(index) ? 1 : 0);
-      if (audit.getRuleCount() < ruleCounts[index]
-          || audit.getRuleCount() > ruleCounts[index] + keptCount
+      ruleCounts[index] += countKeptRules(audit, downPortsBySwitch.get(index));
+      if (audit.getRuleCount() != ruleCounts[index]
           || audit.getMeterCount() != meterCounts[index]) {
         orphans.addViolation(
             "%s has %d rules and %d meters, expected %d and %d",
@@ -275,5 +278,39 @@ final class FinalStateCheck {
             meterCounts[index]);
       }
     }
+  }
+
+  private static long createRuleKey(int switchIndex, int label) {
+    return (long) switchIndex << 32 | label;
+  }
+
+  /**
+   * Counts the rules that no trace shows and that {@code DOWN} reservations keep: the end of their
+   * segments, and the service rules of {@code downPorts}. Equal rules are one rule.
+   */
+  private int countKeptRules(SwitchAudit audit, List<Integer> downPorts) {
+    Multiset<Integer> unmatchedPorts = HashMultiset.create(downPorts);
+    int keptCount = 0;
+    for (EgressRule rule : audit.getEgressRulesList()) {
+      if (!tracedSharedRules.contains(createRuleKey(audit.getSwitch(), rule.getLabel()))
+          && !downPorts.isEmpty()
+          && audit.getEgressRulesList().stream().noneMatch(other -> isDuplicate(rule, other))
+          && (isSegmentEnd(rule) || unmatchedPorts.remove(rule.getOutPort()))) {
+        keptCount++;
+      }
+    }
+    return keptCount;
+  }
+
+  private static boolean isSegmentEnd(EgressRule rule) {
+    return rule.getLabel() >= FIRST_SEGMENT_LABEL;
+  }
+
+  /** The audit does not show the port of an Ethernet service rule. */
+  private static boolean isDuplicate(EgressRule rule, EgressRule other) {
+    return rule.getLabel() != other.getLabel()
+        && (isSegmentEnd(rule)
+            ? isSegmentEnd(other)
+            : rule.getOutPort() != 0 && rule.getOutPort() == other.getOutPort());
   }
 }

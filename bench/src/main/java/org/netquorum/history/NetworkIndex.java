@@ -14,11 +14,13 @@ import org.jgrapht.graph.DefaultWeightedEdge;
 import org.jgrapht.graph.WeightedPseudograph;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Link;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Protection;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.Topology;
 import org.netquorum.history.wire.ReservationValue;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.switchmodel.OpenFlow;
 
 /** Maps the switches and ports of a topology to the indexes that a history uses. Immutable. */
 public final class NetworkIndex {
@@ -152,6 +154,7 @@ public final class NetworkIndex {
       result
           .setSource(value.getDestination())
           .setDestination(value.getSource())
+          .setServicePort(value.getReverseServicePort())
           .clearHops()
           .addAllHops(reverseHops(value.getHopsList()))
           .clearStandbyHops()
@@ -203,6 +206,11 @@ public final class NetworkIndex {
                     ? reservation.getPriority()
                     : DemandOptions.DEFAULT_PRIORITY)
             .setRevision(reservation.getRevision());
+    if (reservation.getPathCount() == 0 && reservation.getPayload() != Payload.ETHERNET) {
+      value
+          .setServicePort(toOpenFlowPort(reservation.getMatch().getEgressPort()))
+          .setReverseServicePort(toOpenFlowPort(reservation.getMatch().getInPort()));
+    }
     for (Hop hop : reservation.getStandbyPathList()) {
       value
           .addStandbyHops(findSwitch(hop.getSwitch()))
@@ -213,5 +221,9 @@ public final class NetworkIndex {
       value.addHops(findSwitch(hop.getSwitch())).addHops(hop.getInPort()).addHops(hop.getOutPort());
     }
     return value.build();
+  }
+
+  private static int toOpenFlowPort(int matchPort) {
+    return matchPort == 0 ? OpenFlow.PORT_LOCAL : matchPort;
   }
 }

@@ -2,6 +2,7 @@ package org.netquorum.checker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.netquorum.api.Link;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Node;
@@ -230,6 +231,14 @@ final class HistoryBuilder {
                     .setSwitch(switchIndex)
                     .setRuleCount(ruleCount)
                     .setMeterCount(meterCount)));
+  }
+
+  /** Adds the tables of c, which has one egress rule for each entry of {@code outPortsByLabel}. */
+  HistoryBuilder addEgressTables(int ruleCount, Map<Integer, Integer> outPortsByLabel) {
+    SwitchAudit.Builder audit = SwitchAudit.newBuilder().setSwitch(2).setRuleCount(ruleCount);
+    outPortsByLabel.forEach(
+        (label, outPort) -> audit.addEgressRulesBuilder().setLabel(label).setOutPort(outPort));
+    return add(900, 901, Entry.newBuilder().setSwitchAudit(audit));
   }
 
   HistoryBuilder addFinalRow(String id, long bandwidthMbps, long revision) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -418,6 +419,33 @@ class HistoryCheckerTest {
     assertValid(createTwoSegmentPaths(700_000).addTables(1, 1, 0).addTables(2, 2, 0));
     assertValid(createTwoSegmentPaths(700_001).addTables(1, 2, 0));
     assertViolated(createTwoSegmentPaths(700_000).addTables(1, 2, 0), "final no orphan rule");
+  }
+
+  private static HistoryBuilder createDownAtPort(int servicePort) {
+    ReservationValue.Builder value =
+        HistoryBuilder.createValue(60, 2)
+            .setState(ReservationState.DOWN)
+            .clearHops()
+            .clearDelayUs()
+            .setServicePort(servicePort);
+    return createReserved()
+        .addLinkChange(15, false)
+        .addCall(1000, 1001, createCall(Call.Kind.FINAL, "r", 60).setReply(value))
+        .setSettled(true);
+  }
+
+  @Test
+  void downReservationKeepsOnlyItsOwnEgressRules() {
+    assertValid(createDownAtPort(7).addEgressTables(0, Map.of()));
+    assertValid(createDownAtPort(7).addEgressTables(2, Map.of(600_000, 0, 16, 7)));
+    for (HistoryBuilder history :
+        List.of(
+            createDownAtPort(7).addEgressTables(1, Map.of()),
+            createDownAtPort(7).addEgressTables(2, Map.of(600_000, 0, 16, 8)),
+            createDownAtPort(7).addEgressTables(2, Map.of(600_000, 0, 600_001, 0)),
+            createDownAtPort(7).addEgressTables(2, Map.of(16, 7, 17, 7)))) {
+      assertViolated(history, "final no orphan rule");
+    }
   }
 
   @Test

@@ -263,6 +263,22 @@ class BenchClusterTest {
   }
 
   @Test
+  void finalAuditExplainsTheEgressRulesOfADownReservation() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 1);
+    Path traceFile =
+        Files.writeString(
+            directory.resolve("trace.jsonl"),
+            """
+            {"at_ms": -1, "op": "reserve", "id": "large", "source": "a", "destination": "b", "bandwidth_mbps": 600, "max_delay_us": 20}
+            {"at_ms": 0, "op": "get", "id": "large"}
+            {"at_ms": 100, "op": "link_down", "switch": "a", "port": 1}
+            """);
+    JsonNode report = runCheckedBench("--trace=" + traceFile);
+    assertEquals(1, report.at("/restoration/unrestored_count").asInt());
+    assertEquals(3, evidenceCounts.get("final no orphan rule"));
+  }
+
+  @Test
   void traceReplayOrdersEachIdAndMeasuresRestoration() throws IOException {
     startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
     Path traceFile =
