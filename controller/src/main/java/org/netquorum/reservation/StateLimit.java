@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
@@ -24,8 +25,10 @@ public final class StateLimit {
 
   private final ReservationStateMachine state;
   private final Supplier<Heap> smallestHeap;
+  private final IntSupplier memberCount;
 
-  StateLimit(ReservationStateMachine state, Supplier<Heap> smallestHeap) {
+  StateLimit(ReservationStateMachine state, Supplier<Heap> smallestHeap, IntSupplier memberCount) {
+    this.memberCount = memberCount;
     this.state = state;
     this.smallestHeap = smallestHeap;
   }
@@ -33,8 +36,7 @@ public final class StateLimit {
   /** Returns how many reservations like the existing ones fit. Approximate off the state thread. */
   public int getReservationLimit() {
     StateSize size = state.getSize();
-    long freeCount =
-        Math.floorDiv(getBudget().computeFreeBytes(state.getState()), size.getMeanRecordBytes());
+    long freeCount = getBudget().countFreeRecords(state.getState());
     return Math.clamp(size.getRecordCount() + freeCount, 0, Integer.MAX_VALUE);
   }
 
@@ -84,7 +86,7 @@ public final class StateLimit {
   }
 
   public MemoryBudget getBudget() {
-    return new MemoryBudget(smallestHeap.get().getSizeBytes());
+    return new MemoryBudget(smallestHeap.get().getSizeBytes(), memberCount.getAsInt());
   }
 
   private String describeReservations() {

@@ -236,7 +236,9 @@ public final class ControllerAssembly {
             config.meterBurst(),
             config.handoffTable(),
             flowCacheLag,
-            new LocalRuleBudget(reservationState, new MemoryBudget(environment.getMaxHeapBytes())));
+            new LocalRuleBudget(
+                reservationState,
+                () -> new MemoryBudget(environment.getMaxHeapBytes(), log.getMembers().size())));
     moveRouter =
         new MoveRouter(
             switchThread,

@@ -179,9 +179,11 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     isDiscarding = false;
     WorkClass workClass = WORK_CLASSES.get(proposal.getWorkClass());
     ClientId client = new ClientId(origin.id(), /* port= */ 0);
+    int memberCount = memoryBudget.get().memberCount();
     int itemCount = proposal.hasRestore() ? proposal.getRestore().getChangesCount() : 1;
     for (int index = 0; index < itemCount; index++) {
-      PendingProposal pending = new PendingProposal(origin, proposal, index, this::checkToken);
+      PendingProposal pending =
+          new PendingProposal(origin, proposal, index, memberCount, this::checkToken);
       if (!queue.trySubmit(workClass, client, pending)) {
         reportShed(pending);
       }

@@ -33,10 +33,16 @@ final class PendingProposal {
   /** Null until this proposal may need a preemption. */
   Preemptor.@Nullable Progress preemption;
 
+  private final int memberCount;
   private final Predicate<PendingProposal> authorizer;
 
   PendingProposal(
-      Origin origin, Proposal proposal, int changeIndex, Predicate<PendingProposal> authorizer) {
+      Origin origin,
+      Proposal proposal,
+      int changeIndex,
+      int memberCount,
+      Predicate<PendingProposal> authorizer) {
+    this.memberCount = memberCount;
     this.authorizer = authorizer;
     this.origin = origin;
     this.proposal = proposal;
@@ -61,7 +67,7 @@ final class PendingProposal {
 
   MemoryBudget getMemoryBudget() {
     return proposal.hasSmallestHeapBytes()
-        ? new MemoryBudget(proposal.getSmallestHeapBytes())
+        ? new MemoryBudget(proposal.getSmallestHeapBytes(), memberCount)
         : MemoryBudget.LARGEST;
   }
 }

@@ -1,16 +1,17 @@
 package org.netquorum.reservation.state;
 
+import java.util.function.Supplier;
 import org.netquorum.model.RuleBudget;
 
 /** Measures rule tables as {@link StateSize} does, against the budget of this controller's heap. */
-public record LocalRuleBudget(ReservationStateMachine state, MemoryBudget budget)
+public record LocalRuleBudget(ReservationStateMachine state, Supplier<MemoryBudget> budget)
     implements RuleBudget {
   /** Lets a heap that is too small for the inventory still clean its switches. */
   private static final int MIN_SURPLUS_RULE_COUNT = 4096;
 
   @Override
   public long getCapacityBytes() {
-    return budget.computeRuleBytes(state.getInventory());
+    return budget.get().computeRuleBytes(state.getState());
   }
 
   @Override
@@ -20,8 +21,7 @@ public record LocalRuleBudget(ReservationStateMachine state, MemoryBudget budget
     for (int link : bookings.getInventory().getAllOutgoingLinks(switchIndex)) {
       hopCount += bookings.getPathCount(link ^ 1);
     }
-    return hopCount * (StateSize.HOP_BYTES - StateSize.INGRESS_HOP_BYTES)
-        + state.getSize().getIngressBytes(switchIndex);
+    return hopCount * StateSize.HOP_RULE_BYTES + state.getSize().getIngressBytes(switchIndex);
   }
 
   @Override

@@ -12,8 +12,12 @@ import org.netquorum.reservation.wire.InventoryChange;
  * Reservations and inventory may fill 12, and longer paths 14. Paths that replace one at least as
  * long, and incomplete uploads, have one each, so that a full state can still be restored and
  * changed.
+ *
+ * <p>A controller needs room for the replicated state, and for the rules of {@code
+ * OWNED_SHARE_COUNT} times its even share of the switches (journal/national-memory.md). One that
+ * owns more loads their tables in turn.
  */
-public record MemoryBudget(long heapBytes) {
+public record MemoryBudget(long heapBytes, int memberCount) {
   /**
    * The leader's two request histories, the log's cache, the watch buffers, the libraries, and the
    * queues under overload.
@@ -26,6 +30,12 @@ public record MemoryBudget(long heapBytes) {
   private static final long SWITCH_BYTES = 6 << 10;
   private static final long LINK_BYTES = 1 << 10;
 
+  // The parts of those two that a controller without switches needs.
+  private static final long REPLICATED_SWITCH_BYTES = 1536;
+  private static final long REPLICATED_LINK_BYTES = 512;
+
+  private static final int OWNED_SHARE_COUNT = 8;
+
   /** A leader has two states, and so has a controller that loads a snapshot. */
   private static final long REQUEST_ENTRY_BYTES = 2 * RequestGeneration.ENTRY_BYTES;
 
@@ -34,6 +44,23 @@ public record MemoryBudget(long heapBytes) {
   private static final int PATH_SHARE_COUNT = 14;
 
   public static final MemoryBudget LARGEST = new MemoryBudget(MAX_HEAP_BYTES);
+
+  /** Creates the budget of a controller that may own all switches. */
+  public MemoryBudget(long heapBytes) {
+    this(heapBytes, /* memberCount= */ 1);
+  }
+
+  /** Returns how many further reservations like the existing ones fit, which may be negative. */
+  public long countFreeRecords(ReplicaState state) {
+    StateSize size = state.store.size;
+    long meanBytes = size.getMeanRecordBytes();
+    long meanReplicatedBytes =
+        size.getRecordCount() == 0
+            ? meanBytes
+            : size.computeReplicatedBytes(/* sharedRuleCount= */ 0) / size.getRecordCount();
+    return Math.floorDiv(
+        computeFreeBytes(state), computeLocalBytes(meanBytes, meanReplicatedBytes));
+  }
 
   /** Returns the bytes left for new reservations and inventory, which may be negative. */
   public long computeFreeBytes(ReplicaState state) {
@@ -82,9 +109,18 @@ public record MemoryBudget(long heapBytes) {
     return getShareBytes();
   }
 
-  /** Returns the limit on one controller's rule tables. It holds all rules of a state that fits. */
-  public long computeRuleBytes(Inventory inventory) {
-    return SHARE_COUNT * getShareBytes() - estimateInventoryBytes(inventory);
+  /**
+   * Returns the limit on one controller's rule tables. It holds that controller's share of the
+   * rules of a state that fits. A larger state leaves them the shares that additions cannot take.
+   */
+  public long computeRuleBytes(ReplicaState state) {
+    Inventory inventory = state.getInventory();
+    long otherBytes =
+        computeLocalBytes(estimateInventoryBytes(inventory), estimateReplicatedBytes(inventory))
+            + computeReplicatedRecordBytes(state);
+    return Math.max(
+        SHARE_COUNT * getShareBytes() - otherBytes,
+        (SHARE_COUNT - ADDITION_SHARE_COUNT) * getShareBytes());
   }
 
   /** Returns the number of entries of the {@link RequestMemory}, which gets up to a sixteenth. */
@@ -100,10 +136,30 @@ public record MemoryBudget(long heapBytes) {
     return (Math.min(heapBytes, MAX_HEAP_BYTES) - FIXED_BYTES - requestBytes) / SHARE_COUNT;
   }
 
-  private static long computeUsedBytes(ReplicaState state) {
-    return estimateInventoryBytes(state.getInventory())
-        + state.store.size.getHeapBytes()
-        + computeSharedRuleBytes(state);
+  private long computeUsedBytes(ReplicaState state) {
+    Inventory inventory = state.getInventory();
+    return computeLocalBytes(
+        estimateInventoryBytes(inventory)
+            + state.store.size.getHeapBytes()
+            + computeSharedRuleBytes(state),
+        estimateReplicatedBytes(inventory) + computeReplicatedRecordBytes(state));
+  }
+
+  /** Returns {@code totalBytes} without the rules that other controllers must hold. */
+  private long computeLocalBytes(long totalBytes, long replicatedBytes) {
+    return memberCount <= OWNED_SHARE_COUNT
+        ? totalBytes
+        : replicatedBytes + (totalBytes - replicatedBytes) * OWNED_SHARE_COUNT / memberCount;
+  }
+
+  private static long computeReplicatedRecordBytes(ReplicaState state) {
+    return state.store.size.computeReplicatedBytes(state.getSharedRules().getRuleCount());
+  }
+
+  private static long estimateReplicatedBytes(Inventory inventory) {
+    return REPLICATED_SWITCH_BYTES * inventory.getSwitchCount()
+        + REPLICATED_LINK_BYTES * (inventory.getDirectedLinkCount() / 2)
+        + inventory.estimateAttributeBytes();
   }
 
   private static long computeSharedRuleBytes(ReplicaState state) {

@@ -9,23 +9,28 @@ import org.netquorum.model.ReservationRecord;
 /**
  * The number of records, released ones included, and the heap that they need at worst: on a
  * controller that owns all their switches and reads their tables, while it loads a snapshot beside
- * its old state (journal/state-limit.md). Applying a decision depends on no estimate.
+ * its old state (journal/state-limit.md). The <em>replicated</em> part of that is what a controller
+ * without switches needs. Applying a decision depends on no estimate.
  */
 public final class StateSize {
   public static final long HOP_BYTES = 280;
 
-  /** A hop's rule, and its entry in two states. */
-  private static final long SHARED_RULE_BYTES = HOP_BYTES + 170;
+  /** The entry of a shared rule in two states. */
+  private static final long SHARED_ENTRY_BYTES = 170;
+
+  private static final long SHARED_RULE_BYTES = HOP_BYTES + SHARED_ENTRY_BYTES;
 
   /** The part of {@code HOP_BYTES} that a path with segments does not need: that of the rule. */
-  private static final long HOP_RULE_BYTES = 230;
+  static final long HOP_RULE_BYTES = 230;
 
   private static final long RECORD_BYTES = 1300;
   private static final long ID_CHARACTER_BYTES = 8;
   private static final long MATCH_BYTES = 400;
 
-  /** The part of {@code HOP_BYTES} that the owner of the ingress needs: a link and a label. */
-  static final long INGRESS_HOP_BYTES = 2 * Integer.BYTES;
+  private static final long REPLICATED_RECORD_BYTES = 440;
+
+  /** An ingress rule with its meter and its decoded record. */
+  private static final long INGRESS_RULE_BYTES = 1100;
 
   /** The path length that is assumed while there is no record. */
   private static final int TYPICAL_HOP_COUNT = 5;
@@ -33,6 +38,7 @@ public final class StateSize {
   private int recordCount;
   private int downCount;
   private long heapBytes;
+  private long recordRuleBytes;
   private long overlapBytes;
   private long sharedHopCount;
   private long perHopRuleCount;
@@ -55,6 +61,7 @@ public final class StateSize {
     copy.recordCount = recordCount;
     copy.downCount = downCount;
     copy.heapBytes = heapBytes;
+    copy.recordRuleBytes = recordRuleBytes;
     copy.overlapBytes = overlapBytes;
     copy.sharedHopCount = sharedHopCount;
     copy.perHopRuleCount = perHopRuleCount;
@@ -96,12 +103,17 @@ public final class StateSize {
     return Math.max(0, SHARED_RULE_BYTES * ruleCount - HOP_RULE_BYTES * sharedHopCount);
   }
 
+  /** Returns the replicated part of the records and of {@code sharedRuleCount} shared rules. */
+  long computeReplicatedBytes(int sharedRuleCount) {
+    return heapBytes - recordRuleBytes + SHARED_ENTRY_BYTES * sharedRuleCount;
+  }
+
   /** Returns the part of {@link #getHeapBytes} for the paths besides each leg's longest. */
   long getOverlapBytes() {
     return overlapBytes;
   }
 
-  /** Returns the part of {@link #getHeapBytes} for the ingress rules of one switch. */
+  /** Returns the size of the ingress rules of one switch. */
   long getIngressBytes(int switchIndex) {
     return switchIndex < ingressBytesBySwitch.length ? ingressBytesBySwitch[switchIndex] : 0;
   }
@@ -124,6 +136,11 @@ public final class StateSize {
       downCount += sign;
     }
     heapBytes += sign * (pathlessBytes + HOP_BYTES * Math.max(hopCount, record.getLastHopCount()));
+    recordRuleBytes +=
+        sign
+            * (RECORD_BYTES
+                - REPLICATED_RECORD_BYTES
+                + HOP_RULE_BYTES * Math.max(hopCount, record.getLastHopCount()));
     overlapBytes += sign * HOP_BYTES * (hopCount - sumLongestPaths(record));
     for (int path = record.getFirstPath();
         path < record.getLength();
@@ -132,8 +149,7 @@ public final class StateSize {
       sharedHopCount += record.hasSegments(path) ? sign * record.getHopCount(path) : 0;
     }
     ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);
-    ingressBytesBySwitch[record.getSource()] +=
-        sign * (pathlessBytes + INGRESS_HOP_BYTES * hopCount);
+    ingressBytesBySwitch[record.getSource()] += sign * INGRESS_RULE_BYTES;
   }
 
   private static int sumLongestPaths(EncodedRecord record) {
