@@ -145,7 +145,7 @@ final class SecuredCluster implements AutoCloseable {
   JsonNode sendRequest(String id, String token, String method, String path, String body)
       throws IOException, InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(getUrl(id).resolve("/v1/" + path))
+        HttpRequest.newBuilder(getUrl(id).resolve("/v1/" + path).normalize())
             .header("Authorization", "Bearer " + token)
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .timeout(TIMEOUT)
