@@ -4,3 +4,87 @@
 
 On 32 cores, 16 controllers, their emulators and the load generator use 23 cores when calm, and all of them in a failure ([restoration-on-segments.md](restoration-on-segments.md)).
 That run cannot tell a slow design from a full host. Which stage takes the time when each of the 48 controllers has its own machine, at the reference size and at the national size?
+
+## Method
+
+`benchmarks/reference-cluster` with `standard-phases.json` and `--rule-limit 2000`, and its step `explain`. 48 controllers on 6-core virtual machines, 64 emulators on 16 with 8 cores, and 8 load generators;
+TLS, the round trips of `wan.json`, and a network that runs through tunnels on the machines' own cores. Each controller logs the stages of one slot in 13, and each host samples its threads every 200 ms.
+Times between hosts have the error of their clocks, a few ms. Times "from the failure" count from its planned time, so they include the 40 ms or so in which the load generator injects it.
+
+## First table: d6f7b510, seed 4401, one run
+
+Six of the 72 machines lost 1.1 to 4.2 cores to other tenants throughout, among them the one that emulates a half of Denver, through which most paths run. **They set every p99 of the writes.**
+
+### How long, and the limit
+
+| Job | p50 / p99, worst region | Limit | How the limit is counted |
+|---|---|---|---|
+| Install, 900 writes/s | 129 / 733 ms | 114 ms | Propagation of two commits and one installation, for the worst region |
+| Install, 40,000 link events/s | 152 / 1,929 | 114 | The same |
+| Install, 20,000 writes/s | 177 / 1,427 | 114 | The same; no thread used more than 0.6 cores |
+| Restore 26,000 paths, the first failure | 632 / 2,146 | 95 / 1,650 | Propagation, plus the changes of the busiest ingress at 2,000 a second. That is summed over the load generators and both failures, so it is an upper bound |
+| Restore 21,000 paths, the second failure | 417 / 1,540 | | |
+
+### The stages of a write
+
+All regions, in ms, each from the end of the previous stage:
+
+| Until | Calm p50 / p99 | Its slowest 1%, mean | Storm p50 / p99 | Peak p50 / p99 | Its slowest 1%, mean |
+|---|---|---|---|---|---|
+| Proposed: queue and search | 0 / 6 | 149 | 0 / 101 | 1 / 113 | 263 |
+| Applied by the ingress owner: the first commit | 49 / 70 | 34 | 56 / 699 | 63 / 180 | 78 |
+| Other switches confirmed | 1 / 204 | 101 | 2 / 707 | 4 / 605 | 266 |
+| Ingress written | 4 / 152 | 108 | 5 / 214 | 5 / 359 | 127 |
+| Flow cache revalidated | 1 / 84 | -7 | 0 / 316 | 0 / 238 | 141 |
+| Replied: the second commit | 45 / 138 | 129 | 51 / 651 | 61 / 249 | 237 |
+| All | 102 / 383 | 515 | 114 / 1,133 | 130 / 761 | 1,112 |
+
+The samples have 410, 446 and 9,353 writes, so the first two p99 rest on five writes each. The negative value is a trace that took the event of an earlier write of its slot.
+The median write waits for the WAN 92% of its time. The slowest wait for a switch on a starved host: in the search, for a fresh report of it (3% of the calm writes repeated a search), and then for its rules.
+
+### The stages of a restoration
+
+Ms from the failure. "Controllers" is when 50%, 90% and all of them had taken their last sampled path through the stage.
+
+| Until | First: paths 50 / 90 / 99% | Controllers | Second: paths | Controllers | The last one in the second |
+|---|---|---|---|---|---|
+| Detected | 128 / 164 / 354 | 162 / 189 / 1,217 | 91 / 120 / 168 | 135 / 146 / 169 | |
+| Proposed | 150 / 315 / 759 | 467 / 714 / 1,231 | 121 / 153 / 269 | 139 / 171 / 377 | |
+| Applied | 478 / 798 / 1,022 | 831 / 1,080 / - | 329 / 448 / 565 | 521 / 561 / 1,590 | A slower machine: it lost 3.4 of 6 cores |
+| Other switches confirmed | 606 / 1,120 / 2,059 | 1,033 / 1,279 / - | 420 / 883 / 1,383 | 570 / 1,580 / 1,614 | The same |
+| Ingress written | 647 / 1,176 / 2,129 | 1,032 / 1,289 / - | 454 / 1,011 / 1,577 | 580 / 1,586 / 1,831 | More work: it owns the busiest ingress, and 17% of the paths |
+| Revalidated | 855 / 1,449 / 2,300 | 1,048 / 1,356 / - | 533 / 1,502 / 1,910 | 595 / 1,860 / 2,295 | The same |
+
+The missing maxima belong to a trace whose path was not restored before the repair, and took the events of a later change.
+
+### What the machines did until 90% had written their rules
+
+Cores, as the mean over the controllers, in the first and the second failure:
+
+| Threads | Running | Of that in the kernel, mostly sending | Waiting for a core | Most on one controller |
+|---|---|---|---|---|
+| State | 0.49; 0.32 | 0.03; 0.02 | 0.12; 0.05 | 0.70; 0.46 |
+| Switch | 0.40; 0.32 | 0.13; 0.11 | 0.14; 0.05 | 0.63; 0.53 |
+| Consensus | 0.16; 0.19 | 0.05; 0.06 | 0.15; 0.07 | 0.34; 0.42 |
+| Search | 0.06; 0.02 | 0 | 0.04; 0.01 | 0.14; 0.05 |
+| Admission, on the leader | | | | 0.60; 0.36 |
+| Disk | 0.04; 0.04 | 0.02; 0.03 | 0.06; 0.03 | 0.06; 0.07 |
+| JIT compilers | 1.10; 0.13 | 0.07; 0.01 | 0.20; 0.02 | 1.84; 0.82 |
+| The host, of 6 | 3.32; 2.05 | | Disk wait 0.08; 0.12 | Stolen: 0.45; 0.36 on average |
+
+The rest of the time the threads wait: until 120 ms for the report of the failure, and after about 560 ms for switches.
+
+### Conclusions
+
+- **The median of a restoration is serial work.** The leader decides, and every controller applies, all moves and their confirmations on one thread each: 19 to 24 us per path, or 0.4 to 0.6 s. More machines cannot shorten it. The searches, which are spread, take 30 ms.
+- **The tail is one switch's rate**, and slower machines. The busiest ingress depends on the seed: its floor was 463 ms with seed 4302.
+- The first failure of a process takes half as long again, in code that is not compiled yet.
+- With their own machines, storm and peak cost the median 12 and 28 ms. Their seconds on 32 cores are a full host.
+- The storm moved 69,000 paths in 10 s, more than two failed spines.
+
+### What else the run showed
+
+- In the partition, 4.6% of the requests failed, nearly all with `STALE_VIEW`. 8,750 switches had connections only to the minority; they redial at random, and came over in rounds during the whole 12 s. The 3,500 with a standby in the majority went to four controllers, and took 2.0 to 3.3 s.
+- `check` passed on 920,000 calls, but the final audit gave up: paths were still returning to better routes. Its timeout of 60 s was below the two minutes that a return may take, and is now 240 s.
+- 4,628 of 51,718 paths counted as "repaired first". The controllers moved 51,117, and the stage logs show a detection for only 47,000, so `bench` probably counted paths that the storm had already moved off the second spine. That is not confirmed.
+- **The national size did not start.** After 520 s the switches were not all reconciled, and the timeout that ended the run also lost its logs. By the figures above, echoes and tunnels alone would fill the emulators' hosts.

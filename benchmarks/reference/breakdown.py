@@ -16,6 +16,8 @@ WRITE_STAGES = ("RECEIVED", "PROPOSED", "APPLIED", "HOPS_CONFIRMED", "WRITTEN", 
 RESTORATION_STAGES = ("DETECTED", "PROPOSED", "APPLIED", "HOPS_CONFIRMED", "WRITTEN", "REVALIDATED")
 STAGE_LINE = re.compile(r"^(\S+) DEBUG PathStage - (\w+) slot=(\d+) age_us=(\d+)$", re.MULTILINE)
 MIN_LISTED_CORES = 0.03
+# An event that is later than this after its phase belongs to another change of the slot.
+MAX_OVERRUN_SECONDS = 5
 
 
 @dataclasses.dataclass(frozen=True, order=True)
@@ -91,9 +93,10 @@ class Breakdown:
         self.traces = [trace for events in events_by_slot.values() for trace in group_traces(events)]
 
     def select_traces(self, stages: tuple[str, ...], start_time: float, end_time: float) -> list[dict[str, Event]]:
-        """Returns the operations that started in the period and passed all `stages`."""
+        """Returns the operations that started in the period, and passed all `stages` in time."""
         return [trace for trace in self.traces
-                if all(stage in trace for stage in stages) and start_time <= trace[stages[0]].time < end_time]
+                if all(stage in trace and trace[stage].time < end_time + MAX_OVERRUN_SECONDS for stage in stages)
+                and start_time <= trace[stages[0]].time < end_time]
 
     def format_threads(self, start_time: float, end_time: float) -> str:
         rows = [["cores", "mean: running", "in the kernel", "waiting for a core", "most running", "most waiting"]]

@@ -19,6 +19,7 @@ from .processes import ControllerClient, ProcessGroup
 
 # Every host reads the leader this long before a fault, so that the successor does not inject it too.
 LEADER_LOOKUP_SECONDS = 1
+PROGRESS_PERIOD_SECONDS = 15
 FIREWALL_TABLE = "inet netquorum_benchmark"
 
 
@@ -62,7 +63,7 @@ class HostRun:
         self.generator_ids = self.select_local_ids(plan.load_generators)
         self.client = ControllerClient(directory, self.controller_id or "c1")
         self.stop_event = threading.Event()
-        self.start_time = time.monotonic()
+        self.start_time = self.progress_time = time.monotonic()
         self.origin = 0.0
         self.record: dict = {"clock_offsets_ms": [], "events": [], "phases": {}, "errors": []}
 
@@ -70,7 +71,8 @@ class HostRun:
         return [process_id for process_id, host in hosts_by_id.items() if host == self.host]
 
     def log_progress(self, message: str) -> None:
-        print(f"{time.monotonic() - self.start_time:5.0f} s  {message}", flush=True)
+        self.progress_time = time.monotonic()
+        print(f"{self.progress_time - self.start_time:5.0f} s  {message}", flush=True)
 
     def wait_until(self, description: str, condition: Callable[[], object]) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -109,6 +111,7 @@ class HostRun:
         if self.host == self.plan.coordinator:
             run_netquorum("topology", "load", self.directory / "network.json", "--directory", self.directory, "--timeout", 120)
         self.coordinator.await_barrier("loaded")
+        self.log_progress("the topology is loaded")
         for emulator_id in self.select_local_ids(self.plan.emulators):
             self.group.start_process(
                 emulator_id, ["emulator", "--directory", self.directory, "--id", emulator_id, "--insecure-control"],
@@ -116,10 +119,16 @@ class HostRun:
         if self.host == self.plan.coordinator:
             clients = [ControllerClient(self.directory, controller_id) for controller_id in self.plan.controllers]
             with concurrent.futures.ThreadPoolExecutor(16) as pool:
-                self.wait_until("all switches are reconciled", lambda: self.plan.switch_count <= sum(
-                    status.get("reconciled_switch_count", 0) for status in pool.map(ControllerClient.fetch_status, clients)))
+                self.wait_until("all switches are reconciled",
+                                lambda: self.are_all_reconciled(list(pool.map(ControllerClient.fetch_status, clients))))
         self.coordinator.await_barrier("reconciled")
         self.log_progress("all switches are reconciled")
+
+    def are_all_reconciled(self, statuses: list[dict]) -> bool:
+        count = sum(status.get("reconciled_switch_count", 0) for status in statuses)
+        if time.monotonic() - self.progress_time > PROGRESS_PERIOD_SECONDS:
+            self.log_progress(f"{count} switches are reconciled at the {sum(map(bool, statuses))} controllers that answer")
+        return count >= self.plan.switch_count
 
     def get_tool_heap_option(self) -> str:
         return f"-XX:MaxRAMPercentage={60 / (self.host.emulators + self.host.load_generators):.1f}"

@@ -35,7 +35,8 @@ import org.netquorum.history.wire.SwitchAudit;
  * These reads are not atomic, so they count only if the listings before and after them agree.
  */
 final class FinalAudit {
-  private static final long SETTLE_TIMEOUT_MICROS = 60_000_000;
+  /** Twice the time in which paths return to better routes after a repair. */
+  private static final long SETTLE_TIMEOUT_MICROS = 240_000_000;
 
   /** How long all counts must be constant while a reservation is pending or a master is missing. */
   private static final long STABLE_MICROS = 10_000_000;
