@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import org.netquorum.admission.SequentialAdmission;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationIndex;
@@ -35,6 +36,8 @@ static final int DECISIONS_PER_BLOCK = 100;
 
 static final int CHUNK_BYTES = 128 << 10;
 static final int ORIGIN_ID = 2;
+static final DecisionContext REQUEST_CONTEXT =
+    new DecisionContext(DecisionCause.REQUEST, DecisionContext.NO_LINK, ORIGIN_ID, /* tokenId= */ -1);
 static final double ZIPF_EXPONENT = 0.8;
 
 final SplittableRandom random = new SplittableRandom(1);
@@ -191,7 +194,7 @@ void endWrite(int number, int slot) {
   long sequence = writer.getSequence();
   writer.addHistoryEntry(requestId, ReservationKeys.hashId(formatId(number)), sequence, Outcome.APPLIED);
   writer.addRequestResult(ORIGIN_ID, requestId, 0, sequence - UNCONFIRMED_WRITE_COUNT, Outcome.APPLIED);
-  leaderState.applyDecision(writer.endDecision(), 0);
+  leaderState.applyDecision(writer.endDecision(REQUEST_CONTEXT), 0);
   confirmations.add(new Confirmation(slot, sequence));
   if (confirmations.size() > UNCONFIRMED_WRITE_COUNT) {
     Confirmation oldest = confirmations.remove();

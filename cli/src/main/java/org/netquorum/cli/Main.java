@@ -49,6 +49,8 @@ public final class Main {
           ReservationCommands.Release.class,
           ReservationCommands.Get.class,
           ReservationCommands.ListAll.class,
+          EventCommands.History.class,
+          EventCommands.ListAll.class,
           OwnerCommand.class,
           MoveForeignRulesCommand.class,
           LinksCommand.class,

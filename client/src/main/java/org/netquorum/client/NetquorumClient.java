@@ -26,9 +26,12 @@ import org.netquorum.api.DeleteTenantResponse;
 import org.netquorum.api.DiscoverLinksRequest;
 import org.netquorum.api.DiscoveredLinks;
 import org.netquorum.api.DrainElementRequest;
+import org.netquorum.api.EventPage;
+import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
+import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.GetQuorumsRequest;
@@ -39,6 +42,7 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListDrainsRequest;
 import org.netquorum.api.ListDrainsResponse;
+import org.netquorum.api.ListEventsRequest;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.ListReservationsRequest;
@@ -218,6 +222,16 @@ public final class NetquorumClient implements AutoCloseable {
 
   public ListReservationsResponse listReservations(ListReservationsRequest request) {
     return await(listReservationsAsync(request));
+  }
+
+  /** Reads one page of the changes of a reservation, which may be released. */
+  public EventPage getHistory(GetHistoryRequest request) {
+    return await(callForValue(EventServiceGrpc.getGetHistoryMethod(), request));
+  }
+
+  /** Reads one page of the changes of reservations, links, switches, drains and tokens. */
+  public EventPage listEvents(ListEventsRequest request) {
+    return await(callForValue(EventServiceGrpc.getListEventsMethod(), request));
   }
 
   /** Reads one page of link bookings. */

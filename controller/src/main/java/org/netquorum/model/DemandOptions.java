@@ -38,6 +38,9 @@ public record DemandOptions(
   static final int PRIORITY_FIELD = 3;
   static final int PROTECTION_FIELD = 4;
 
+  private static final int FIRST_LIST_FIELD = 5;
+  private static final int LIST_COUNT = 3;
+
   /** What the packets of a path carry. Ordinals are stored on disk. */
   public enum Payload {
     IPV4,
@@ -140,6 +143,21 @@ public record DemandOptions(
         new Exclusions(readStrings(fields), readStrings(fields), readStrings(fields)),
         readString(fields),
         readString(fields));
+  }
+
+  /** Returns the index of the tenant in the results of {@link #toFields} at {@code offset}. */
+  static int findTenantOffset(int[] data, int offset) {
+    int index = offset + FIRST_LIST_FIELD;
+    for (int list = 0; list < LIST_COUNT; list++) {
+      for (int count = data[index++]; count > 0; count--) {
+        index = skipString(data, index);
+      }
+    }
+    return skipString(data, index);
+  }
+
+  private static int skipString(int[] data, int index) {
+    return index + 1 + getPaddedSize(data[index]) / Integer.BYTES;
   }
 
   private static void writeStrings(IntArrayList fields, List<String> values) {

@@ -2,6 +2,9 @@ package org.netquorum.model;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -72,6 +75,8 @@ public sealed class EncodedRecord permits RecordBuffer {
   /** The result of a search for a path that the record lacks. */
   public static final int NO_PATH = -1;
 
+  private static final VarHandle LITTLE_ENDIAN_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final Phase[] PHASES = Phase.values();
   private static final DownReason[] DOWN_REASONS = DownReason.values();
 
@@ -242,6 +247,30 @@ public sealed class EncodedRecord permits RecordBuffer {
     return (byte) (data[offset + HEADER_LENGTH + (index >> 2)] >> (Byte.SIZE * (index & 3)));
   }
 
+  /** Writes {@link #getIdByteCount} bytes, and up to 3 undefined ones after them. */
+  public final void copyIdBytes(byte[] target, int targetOffset) {
+    int start = offset + HEADER_LENGTH;
+    for (int index = start; index < offset + getMatchOffset(); index++) {
+      LITTLE_ENDIAN_INT.set(target, targetOffset + Integer.BYTES * (index - start), data[index]);
+    }
+  }
+
+  /** Returns the size of the tenant's name in UTF-8. */
+  public final int getTenantByteCount() {
+    return getOptionsLength() == 0
+        ? 0
+        : data[DemandOptions.findTenantOffset(data, offset + getOptionsOffset())];
+  }
+
+  /** Writes {@link #getTenantByteCount} bytes. Requires a tenant. */
+  public final void copyTenantBytes(byte[] target, int targetOffset) {
+    int start = DemandOptions.findTenantOffset(data, offset + getOptionsOffset());
+    for (int index = 0; index < data[start]; index++) {
+      target[targetOffset + index] =
+          (byte) (data[start + 1 + (index >> 2)] >> (Byte.SIZE * (3 - (index & 3))));
+    }
+  }
+
   public final boolean hasMatch() {
     return (data[offset + FLAGS] & HAS_MATCH) != 0;
   }
@@ -327,16 +356,25 @@ public sealed class EncodedRecord permits RecordBuffer {
     for (int path = getFirstPath(), otherPath = other.getFirstPath();
         path < getLength();
         path = getNextPath(path), otherPath = other.getNextPath(otherPath)) {
-      if (getHopCount(path) != other.getHopCount(otherPath)
-          || !hasSameRange(
-              path + PATH_HEADER_LENGTH,
-              other,
-              otherPath + PATH_HEADER_LENGTH,
-              getHopCount(path))) {
+      if (!hasSameLinks(path, other, otherPath)) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code path} has the links of {@code otherPath} of {@code other}. */
+  public final boolean hasSameLinks(int path, EncodedRecord other, int otherPath) {
+    return getHopCount(path) == other.getHopCount(otherPath)
+        && hasSameRange(
+            path + PATH_HEADER_LENGTH, other, otherPath + PATH_HEADER_LENGTH, getHopCount(path));
+  }
+
+  /** Returns whether two versions of a record have the same delay bound and options. */
+  public final boolean hasSameDemand(EncodedRecord other) {
+    return getLong(MAX_DELAY) == other.getLong(MAX_DELAY)
+        && getOptionsLength() == other.getOptionsLength()
+        && hasSameRange(getOptionsOffset(), other, other.getOptionsOffset(), getOptionsLength());
   }
 
   public final int getPathCount(LegRole role) {

@@ -1,5 +1,6 @@
 package org.netquorum.ownership;
 
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.netquorum.consensus.ConsensusModule;
@@ -20,8 +21,10 @@ public final class OwnershipTokenLog implements TokenLog {
 
   private final ConsensusModule log;
   private final LongSupplier recoveryOffset;
+  private final InstantSource clock;
 
-  public OwnershipTokenLog(ConsensusModule log, LongSupplier recoveryOffset) {
+  public OwnershipTokenLog(ConsensusModule log, LongSupplier recoveryOffset, InstantSource clock) {
+    this.clock = clock;
     this.log = log;
     this.recoveryOffset = recoveryOffset;
   }
@@ -60,7 +63,14 @@ public final class OwnershipTokenLog implements TokenLog {
   public ReplicatedLog.Admission proposeCommand(TokenCommand command) {
     long term = Math.max(command.getTerm(), log.getAppliedTerm());
     TokenHistory history = TokenHistories.mergeHistories(command.getHistory(), getHistory());
-    return proposeWithKeys(command.toBuilder().setTerm(term).setHistory(history).build(), KEY);
+    return proposeWithKeys(
+        command.toBuilder()
+            .setTerm(term)
+            .setHistory(history)
+            .setControllerId(log.getLocalId())
+            .setTimeMillis(clock.millis())
+            .build(),
+        KEY);
   }
 
   @Override

@@ -37,6 +37,7 @@ import org.netquorum.server.api.FenceSource;
 import org.netquorum.server.fence.FenceTracker;
 import org.netquorum.server.service.BackupExporter;
 import org.netquorum.server.service.ClusterGrpcService;
+import org.netquorum.server.service.EventGrpcService;
 import org.netquorum.server.service.InventoryGrpcService;
 import org.netquorum.server.service.Lifecycle;
 import org.netquorum.server.service.MemberProbe;
@@ -268,9 +269,11 @@ public final class ControllerAssembly {
             log,
             ownershipState.getTokens(),
             reservationState::getWatchPositionOffset,
+            environment.getWallClock(),
             network.openChannel(stateThread, TOKEN_TOPIC),
             health,
             environment.createRandom());
+    ownershipState.getTokens().setChangeListener(new TokenEventRecorder(reservationState));
     log.setTokenValidator(tokens::isTokenValid);
     admission.setTokenValidator(tokens::isTokenValid);
     admission.setTokenCount(tokens::getTokenCount);
@@ -379,6 +382,13 @@ public final class ControllerAssembly {
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),
         new TenantGrpcService(stateThread, reservations, tokens::hasTokenOfTenant),
+        new EventGrpcService(
+            stateThread,
+            backgroundPool,
+            reservations.getReader(),
+            reservationState,
+            ownershipState.getTokens(),
+            tokens.service()),
         new ClusterGrpcService(
             stateThread,
             status,

@@ -1,5 +1,6 @@
 package org.netquorum.server;
 
+import java.time.InstantSource;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +53,14 @@ record TokenModule(@Nullable TokenReplica source, TokenGrpcService service) {
       ConsensusModule log,
       TokenStateMachine state,
       LongSupplier recoveryOffset,
+      InstantSource clock,
       PeerChannel channel,
       PeerHealth health,
       RandomGenerator random) {
     if (store == null) {
       return new TokenModule(null, new TokenGrpcService(stateThread, null));
     }
-    TokenLog tokenLog = new OwnershipTokenLog(log, recoveryOffset);
+    TokenLog tokenLog = new OwnershipTokenLog(log, recoveryOffset, clock);
     TokenReplica replica =
         new TokenReplica(
             log.getLocalId(), stateThread, tokenLog, state, channel, health, store, random);

@@ -158,6 +158,7 @@ public final class TokenManager {
         TokenCommand command =
             change.planCommand(table, nameFences).toBuilder()
                 .setCommandId(random.nextLong())
+                .setCallerTokenId(change.fence.tokenId())
                 .build();
         change.command = command;
         proposeUntilResolved(command);

@@ -13,14 +13,24 @@ import org.slf4j.LoggerFactory;
  * duplicated or delayed creation cannot undo a revocation. State thread only.
  */
 public final class TokenStateMachine {
+  /** Sees each command that takes effect, but no snapshot. */
+  public interface ChangeListener {
+    void onCommandApplied(TokenCommand command, TokenTable before, TokenTable after);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenStateMachine.class);
 
   private final List<Runnable> listeners = new ArrayList<>();
   private Consumer<TokenCommand> ignoredCommandListener = _ -> {};
+  private ChangeListener changeListener = (_, _, _) -> {};
   private TokenTable table = TokenTable.EMPTY;
 
   public TokenTable getTable() {
     return table;
+  }
+
+  public void setChangeListener(ChangeListener listener) {
+    changeListener = listener;
   }
 
   void addListener(Runnable listener) {
@@ -37,7 +47,9 @@ public final class TokenStateMachine {
       ignoredCommandListener.accept(command);
       return;
     }
+    TokenTable before = table;
     table = table.applyCommand(index, command);
+    changeListener.onCommandApplied(command, before, table);
     LOGGER.info(
         "token revision {}: removed {}, added {}",
         table.getRevision(),

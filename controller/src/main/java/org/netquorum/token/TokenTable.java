@@ -46,7 +46,7 @@ public final class TokenTable {
     for (TokenRecord token : state.getTokensList()) {
       tokensByHash.put(token.getSha256(), token);
       tokensByName.put(token.getName(), token);
-      tokensById.put(truncateHash(token.getSha256()), token);
+      tokensById.put(getTokenId(token), token);
     }
   }
 
@@ -139,6 +139,14 @@ public final class TokenTable {
 
   public boolean hasTokenOfTenant(String tenant) {
     return state.getTokensList().stream().anyMatch(token -> token.getTenant().equals(tenant));
+  }
+
+  public static long getTokenId(TokenRecord token) {
+    return truncateHash(token.getSha256());
+  }
+
+  public @Nullable TokenRecord findTokenById(long tokenId) {
+    return tokensById.get(tokenId);
   }
 
   boolean containsTokenId(long tokenId) {

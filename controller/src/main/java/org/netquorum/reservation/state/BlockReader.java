@@ -20,6 +20,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.SegmentStack;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.event.EventHistory;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
@@ -236,6 +237,12 @@ public final class BlockReader {
   /** Returns the cause and the actor of the current decision. */
   public DecisionContext decodeContext() {
     return new DecisionContext(cause, causeLink, controllerId, tokenId);
+  }
+
+  /** Gives the following {@code events} the context of the current decision. */
+  void startEvents(EventHistory events, long timeMillis) {
+    events.startChange(
+        leaderTimeMillis == 0 ? 0 : timeMillis, sequence, cause, causeLink, controllerId, tokenId);
   }
 
   /** Returns the leg of an operation that changes only one. */

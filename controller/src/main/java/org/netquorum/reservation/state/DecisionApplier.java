@@ -18,6 +18,7 @@ import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.reservation.event.InventoryEvents;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.StoredSwitchAttributes;
@@ -70,6 +71,7 @@ final class DecisionApplier {
     this.logIndex = logIndex;
     sequence = reader.getSequence();
     state.timeMillis = Math.max(state.timeMillis, reader.getLeaderTimeMillis());
+    reader.startEvents(state.events, state.timeMillis);
     for (Operation operation = reader.nextOperation();
         operation != null;
         operation = reader.nextOperation()) {
@@ -482,6 +484,10 @@ final class DecisionApplier {
               inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList());
     }
     store.setBookings(bookings);
+    if (state.events.isRecording()) {
+      InventoryEvents.listEvents(base, inventory, inventoryChange)
+          .forEach(state.events::recordEvent);
+    }
     if (!inventory.sharesGraph(base)) {
       state.gates = state.gates.withGates(inventory, List.of());
     }
@@ -590,6 +596,9 @@ final class DecisionApplier {
   private void publishChange(
       int slot, @Nullable EncodedRecord previous, @Nullable EncodedRecord next) {
     store.replaceRecord(slot, previous, next);
+    if (next != null) {
+      state.events.recordChange(previous, next, store.getRecordCount());
+    }
     observer.onRecordChanged(change.reset(slot, previous, next));
     store.sharedRules.removeUnreferencedRules(store.getBookings().getTables(), removalListener);
   }

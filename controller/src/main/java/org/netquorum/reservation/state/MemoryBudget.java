@@ -39,6 +39,9 @@ public record MemoryBudget(long heapBytes, int memberCount) {
   /** A leader has two states, and so has a controller that loads a snapshot. */
   private static final long REQUEST_ENTRY_BYTES = 2 * RequestGeneration.ENTRY_BYTES;
 
+  /** A snapshot that is being written or loaded holds a second copy of the events. */
+  private static final int EVENT_COPY_COUNT = 2;
+
   private static final int SHARE_COUNT = 16;
   private static final int ADDITION_SHARE_COUNT = 12;
   private static final int PATH_SHARE_COUNT = 14;
@@ -142,7 +145,8 @@ public record MemoryBudget(long heapBytes, int memberCount) {
         estimateInventoryBytes(inventory)
             + state.store.size.getHeapBytes()
             + computeSharedRuleBytes(state),
-        estimateReplicatedBytes(inventory) + computeReplicatedRecordBytes(state));
+        estimateReplicatedBytes(inventory) + computeReplicatedRecordBytes(state))
+        + EVENT_COPY_COUNT * state.events.getLimitBytes();
   }
 
   /** Returns {@code totalBytes} without the rules that other controllers must hold. */

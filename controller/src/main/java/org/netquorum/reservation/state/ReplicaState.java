@@ -39,6 +39,8 @@ import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.event.EventCapture;
+import org.netquorum.reservation.event.EventHistory;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.SnapshotHeader;
@@ -56,6 +58,7 @@ public final class ReplicaState {
   final RequestHistory history;
   final CancelledReserves cancelledReserves;
   final InventoryUploads uploads;
+  final EventHistory events;
   final InventoryFences inventoryFences = new InventoryFences();
 
   private final DecisionApplier applier;
@@ -79,6 +82,7 @@ public final class ReplicaState {
         new RequestHistory(requestLimits),
         new CancelledReserves(),
         new InventoryUploads(),
+        new EventHistory(),
         observer);
   }
 
@@ -87,18 +91,20 @@ public final class ReplicaState {
       RequestHistory history,
       CancelledReserves cancelledReserves,
       InventoryUploads uploads,
+      EventHistory events,
       DecisionApplier.Observer observer) {
     this.store = store;
     this.history = history;
     this.cancelledReserves = cancelledReserves;
     this.uploads = uploads;
+    this.events = events;
     prefetcher = new BlockPrefetcher(store, history);
     applier = new DecisionApplier(this, observer);
   }
 
   /**
-   * Returns an independent state without listeners, for any one thread. The two share the pages of
-   * the records, the history and the indexes until one writes to them.
+   * Returns an independent state without listeners or events, for any one thread. The two share the
+   * pages of the records, the history and the indexes until one writes to them.
    */
   public ReplicaState copy() {
     ReplicaState copy =
@@ -107,6 +113,7 @@ public final class ReplicaState {
             new RequestHistory(history),
             new CancelledReserves(cancelledReserves),
             copyUploads(),
+            events.copyLimits(),
             new DecisionApplier.Observer() {});
     copy.inventoryFences.load(inventoryFences.capture());
     copy.areNoticesClosed = areNoticesClosed;
@@ -185,6 +192,10 @@ public final class ReplicaState {
     }
     int slot = findSlot(id);
     return slot == RecordStore.NO_SLOT ? prefix : store.tenantIndex.getTenant(slot);
+  }
+
+  public EventHistory getEvents() {
+    return events;
   }
 
   public ReservationIndex getIndex() {
@@ -561,6 +572,10 @@ public final class ReplicaState {
     if (!gates.isEmpty()) {
       header.setGates(GateCodec.encodeGates(gates.listGates()));
     }
+    EventCapture capturedEvents = events.captureEvents();
+    if (capturedEvents.getLastNumber() > 0) {
+      header.setEvents(capturedEvents.getHeader());
+    }
     ExcludedLabels lostLabels = new ExcludedLabels();
     lostLabels.copyFrom(store.lostLabels);
     return new StateMachine.Snapshot() {
@@ -582,12 +597,14 @@ public final class ReplicaState {
         while (records.hasNext()) {
           coded.writeMessageNoTag(WireValues.encodeRecord(records.next()));
         }
+        capturedEvents.writePages(coded);
         coded.flush();
       }
 
       @Override
       public void close() {
         copy.close();
+        capturedEvents.close();
       }
     };
   }
@@ -636,6 +653,7 @@ public final class ReplicaState {
       store.loadRecord(record.encode(WireValues.decodeRecord(stored)));
       maxSequence = Math.max(maxSequence, stored.getRevision());
     }
+    events.readPages(header.getEvents(), coded);
     lastSequence.setRelease(maxSequence);
   }
 }

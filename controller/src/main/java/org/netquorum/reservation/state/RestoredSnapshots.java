@@ -49,6 +49,7 @@ public final class RestoredSnapshots {
     for (int count = header.getRecordCount(); count > 0; count--) {
       markPathUnconfirmed(StoredRecord.parseDelimitedFrom(input)).writeDelimitedTo(output);
     }
+    input.transferTo(output); // The events.
     return output.toByteString();
   }
 

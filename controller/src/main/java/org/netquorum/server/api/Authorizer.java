@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.QuorumServiceGrpc;
@@ -49,6 +50,8 @@ final class Authorizer implements ServerInterceptor {
           assignRole(ReservationServiceGrpc.getGetReservationMethod(), Role.READER),
           assignRole(ReservationServiceGrpc.getListReservationsMethod(), Role.READER),
           assignRole(ReservationServiceGrpc.getWatchReservationsMethod(), Role.READER),
+          assignRole(EventServiceGrpc.getListEventsMethod(), Role.READER),
+          assignRole(EventServiceGrpc.getGetHistoryMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getGetInventoryMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getListLinksMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getListDrainsMethod(), Role.READER),

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.QuorumServiceGrpc;
@@ -46,6 +47,11 @@ record HttpRoute(
               HttpMethod.POST,
               "/v1/reservations/{id}/reroute",
               ReservationServiceGrpc.getRerouteMethod()),
+          create(
+              HttpMethod.GET,
+              "/v1/reservations/{id}/history",
+              EventServiceGrpc.getGetHistoryMethod()),
+          create(HttpMethod.GET, "/v1/events", EventServiceGrpc.getListEventsMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
           create(
               HttpMethod.GET,

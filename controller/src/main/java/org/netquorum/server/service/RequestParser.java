@@ -5,6 +5,7 @@ import io.grpc.Context;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.Exclusions;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Protection;
@@ -128,10 +129,7 @@ final class RequestParser {
   }
 
   static ReservationFilter parseFilter(ListReservationsRequest request, Grant grant) {
-    if (request.getPort() != 0 && request.getSwitch().isEmpty()) {
-      throw Arguments.createError(
-          "port " + Integer.toUnsignedString(request.getPort()) + " requires switch");
-    }
+    checkSwitchFilter(request.getSwitch(), request.getPort());
     ReservationIndex.State state =
         switch (request.getState()) {
           case RESERVATION_STATE_UNSPECIFIED -> null;
@@ -144,11 +142,19 @@ final class RequestParser {
         };
     return new ReservationFilter(
         state,
-        request.getSwitch().isEmpty() ? "" : Arguments.checkName("switch", request.getSwitch()),
+        request.getSwitch(),
         request.getPort(),
         request.getTenant().isEmpty()
             ? grant.tenant()
             : Arguments.parseIncludedTenant("tenant", request.getTenant(), grant));
+  }
+
+  static void checkSwitchFilter(String switchId, int port) {
+    if (!switchId.isEmpty()) {
+      Arguments.checkName("switch", switchId);
+    } else if (port != 0) {
+      throw Arguments.createError("port " + Integer.toUnsignedString(port) + " requires switch");
+    }
   }
 
   private static DemandOptions.@Nullable Protection parseProtection(
@@ -180,10 +186,14 @@ final class RequestParser {
   /** Returns the position at which the page starts. */
   static int parsePageToken(String token) {
     if (!token.matches("[0-9]{0,9}")) {
-      throw Arguments.createError(
-          "page_token \"" + token + "\" is not the next_page_token of a reply");
+      throw createPageTokenError(token);
     }
     return token.isEmpty() ? 0 : Integer.parseInt(token);
+  }
+
+  static ApiException createPageTokenError(String token) {
+    return Arguments.createError(
+        "page_token \"" + token + "\" is not the next_page_token of a reply");
   }
 
   private static DemandOptions.Exclusions parseExclusions(Exclusions exclude) {

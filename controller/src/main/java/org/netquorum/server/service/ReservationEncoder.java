@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Hop;
 import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
@@ -69,10 +70,7 @@ public final class ReservationEncoder {
             .setPriority(demand.options().priority())
             .setProtection(demand.isProtected() ? Protection.STANDBY : Protection.NONE)
             .setDownReason(encodeDownReason(record.downReason()))
-            .setChangedAt(
-                record.changedAtMillis() == 0
-                    ? ""
-                    : TIME_FORMAT.format(Instant.ofEpochMilli(record.changedAtMillis())))
+            .setChangedAt(formatTime(record.changedAtMillis()))
             .addAllFaults(
                 new FaultFinder(
                         view, bookings.get(), linkStates, switchStates, isReady.getAsBoolean())
@@ -97,10 +95,10 @@ public final class ReservationEncoder {
     if (path == null) {
       return reservation.setState(ReservationState.DOWN).build();
     }
-    addHops(inventory, demand, path, reservation::addPath);
+    addHops(inventory, demand.source(), path.links(), match, reservation::addPath);
     PathVersion standby = record.getStandbyPath();
     if (standby != null) {
-      addHops(inventory, demand, standby, reservation::addStandbyPath);
+      addHops(inventory, demand.source(), standby.links(), match, reservation::addStandbyPath);
       reservation.setStandbyDelayUs(inventory.getPathDelayMicros(standby.links()));
     }
     return reservation
@@ -109,11 +107,20 @@ public final class ReservationEncoder {
         .build();
   }
 
-  private static void addHops(
-      Inventory inventory, Demand demand, PathVersion path, Consumer<Hop.Builder> addHop) {
-    TrafficMatch match = demand.match();
+  /** Returns an empty text for 0. */
+  static String formatTime(long unixMillis) {
+    return unixMillis == 0 ? "" : TIME_FORMAT.format(Instant.ofEpochMilli(unixMillis));
+  }
+
+  static void addHops(
+      Inventory inventory,
+      int source,
+      int[] links,
+      @Nullable TrafficMatch match,
+      Consumer<Hop.Builder> addHop) {
+    int destination = links.length == 0 ? source : inventory.getTarget(links[links.length - 1]);
     int inPort = match == null ? 0 : match.inPort();
-    for (int link : path.links()) {
+    for (int link : links) {
       addHop.accept(
           Hop.newBuilder()
               .setSwitch(inventory.getSwitch(inventory.getSource(link)).id())
@@ -123,12 +130,12 @@ public final class ReservationEncoder {
     }
     addHop.accept(
         Hop.newBuilder()
-            .setSwitch(inventory.getSwitch(demand.destination()).id())
+            .setSwitch(inventory.getSwitch(destination).id())
             .setInPort(inPort)
             .setOutPort(match == null ? 0 : match.egressPort()));
   }
 
-  private static Reservation.DownReason encodeDownReason(DownReason reason) {
+  static Reservation.DownReason encodeDownReason(DownReason reason) {
     return switch (reason) {
       case NONE -> Reservation.DownReason.DOWN_REASON_UNSPECIFIED;
       case NO_PATH -> Reservation.DownReason.NO_PATH;

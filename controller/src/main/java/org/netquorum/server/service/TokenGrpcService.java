@@ -93,6 +93,14 @@ public final class TokenGrpcService extends TokenServiceGrpc.TokenServiceImplBas
                         .build()));
   }
 
+  /** The result completes once this controller has applied each change whose reply was sent. */
+  CompletableFuture<?> awaitCompletedChanges() {
+    return manager == null
+        ? CompletableFuture.completedFuture(true)
+        : CompletableFuture.completedFuture(manager)
+            .thenComposeAsync(TokenManager::readTokens, stateThread);
+  }
+
   private <R> void runOperation(
       StreamObserver<R> observer,
       BiFunction<TokenManager, WriteFence, CompletableFuture<R>> operation) {

@@ -1,0 +1,44 @@
+package org.netquorum.reservation.event;
+
+import java.util.List;
+import org.netquorum.model.DecisionCause;
+
+/**
+ * The events that share a ring, and so can displace only each other. The limit of a ring grows with
+ * the number of records, since the size of a failure does. Ordinals are stored on disk.
+ */
+enum EventClass {
+  /** Changes of the inventory, drains and tokens. */
+  OPERATOR(1, 0, 1),
+  /** {@link EventKind#LINK_FAILED}. */
+  LINK_FAILURE(1, 0, 1),
+  /** Changes of reservations that no application's write caused. */
+  RESTORATION(2, 160, 64),
+  /** Applications' writes, and their preemptions. */
+  REQUEST(2, 64, 32);
+
+  static final List<EventClass> ALL = List.of(values());
+
+  private final long minBytes;
+  private final long bytesPerRecord;
+  private final long maxBytes;
+
+  EventClass(long minMebibytes, long bytesPerRecord, long maxMebibytes) {
+    minBytes = minMebibytes << 20;
+    this.bytesPerRecord = bytesPerRecord;
+    maxBytes = maxMebibytes << 20;
+  }
+
+  static EventClass classifyEvent(EventKind kind, DecisionCause cause) {
+    if (!kind.isOfReservation()) {
+      return kind == EventKind.LINK_FAILED ? LINK_FAILURE : OPERATOR;
+    }
+    return cause == DecisionCause.REQUEST || cause == DecisionCause.PREEMPTION
+        ? REQUEST
+        : RESTORATION;
+  }
+
+  long computeLimitBytes(int peakRecordCount) {
+    return Math.clamp(bytesPerRecord * peakRecordCount, minBytes, maxBytes);
+  }
+}

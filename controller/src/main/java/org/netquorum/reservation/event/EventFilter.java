@@ -1,0 +1,100 @@
+package org.netquorum.reservation.event;
+
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.reservation.wire.EventDetails;
+
+/** Selects events. A new filter accepts all, and its methods only narrow it. */
+public final class EventFilter {
+  private final Set<EventKind> kinds = EnumSet.allOf(EventKind.class);
+  private final Set<DecisionCause> causes = EnumSet.allOf(DecisionCause.class);
+  private byte @Nullable [] reservationId;
+  private Predicate<EventReader> bodyTest = _ -> true;
+
+  public EventFilter requireKind(Predicate<EventKind> test) {
+    kinds.removeIf(test.negate());
+    return this;
+  }
+
+  public EventFilter requireCause(DecisionCause cause) {
+    causes.retainAll(Set.of(cause));
+    return this;
+  }
+
+  public EventFilter requireReservation(String id) {
+    reservationId = id.getBytes(StandardCharsets.UTF_8);
+    return requireKind(EventKind::isOfReservation);
+  }
+
+  /** Keeps the events that belong to no reservation. */
+  public EventFilter omitOtherTenants(String tenant) {
+    byte[] name = tenant.getBytes(StandardCharsets.UTF_8);
+    bodyTest = bodyTest.and(event -> !event.getKind().isOfReservation() || event.hasTenant(name));
+    return this;
+  }
+
+  /** {@code untilMillis} is exclusive. */
+  public EventFilter requireTime(long sinceMillis, long untilMillis) {
+    bodyTest =
+        bodyTest.and(
+            event -> event.getTimeMillis() >= sinceMillis && event.getTimeMillis() < untilMillis);
+    return this;
+  }
+
+  /**
+   * Requires that the event or one of its paths concerns one of the {@code switches}, or with a
+   * {@code port} other than 0, that port of it. Removed switches and links count too.
+   */
+  public EventFilter requireElement(Inventory inventory, BitSet switches, int port) {
+    BitSet links = new BitSet();
+    for (int switchIndex : switches.stream().toArray()) {
+      for (int link : inventory.getAllOutgoingLinks(switchIndex)) {
+        if (port == 0 || inventory.getSourcePort(link) == port) {
+          links.set(link / 2);
+        }
+      }
+    }
+    IntPredicate isSelected = link -> link != EventHistory.NO_LINK && links.get(link / 2);
+    bodyTest =
+        bodyTest.and(event -> {
+          if (isSelected.test(event.getLink())) {
+            return true;
+          }
+          if (event.getKind().isOfReservation()) {
+            return event.hasPathLink(isSelected) || (port == 0 && switches.get(event.getSource()));
+          }
+          EventDetails details = event.decodeDetails();
+          return details.hasSwitchIndex()
+              && switches.get(details.getSwitchIndex())
+              && (port == 0 || details.getPort() == port);
+        });
+    return this;
+  }
+
+  public boolean mayAcceptTokens() {
+    return kinds.stream().anyMatch(EventKind::isOfToken);
+  }
+
+  boolean mayAcceptClass(EventClass eventClass) {
+    return kinds.stream()
+        .anyMatch(kind ->
+            causes.stream().anyMatch(cause -> EventClass.classifyEvent(kind, cause) == eventClass));
+  }
+
+  boolean acceptsHead(EventReader event) {
+    return (reservationId == null || event.hasName(reservationId))
+        && kinds.contains(event.getKind())
+        && causes.contains(event.getCause());
+  }
+
+  boolean acceptsBody(EventReader event) {
+    return bodyTest.test(event);
+  }
+}

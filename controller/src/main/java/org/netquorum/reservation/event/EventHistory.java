@@ -1,0 +1,182 @@
+package org.netquorum.reservation.event;
+
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.reservation.wire.StoredEvents;
+
+/**
+ * The events of one replica: a function of the applied log, in one bounded ring per {@link
+ * EventClass}. Once a ring is full, recording a revision allocates no memory. One thread owns it.
+ */
+public final class EventHistory {
+  public static final int NO_LINK = -1;
+
+  private final boolean storesEvents;
+  private final EventRing[] rings = new EventRing[EventClass.ALL.size()];
+  private final EventWriter writer = new EventWriter();
+  private final LinkFailures failures = new LinkFailures();
+
+  /** Weak, since the log may discard a captured snapshot without closing it. */
+  private final Set<EventCapture> openCaptures = Collections.newSetFromMap(new WeakHashMap<>());
+
+  /** It never decreases, so releasing reservations discards no event. */
+  private int peakRecordCount;
+
+  public EventHistory() {
+    this(/* storesEvents= */ true);
+  }
+
+  private EventHistory(boolean storesEvents) {
+    this.storesEvents = storesEvents;
+    Arrays.setAll(rings, _ -> new EventRing());
+  }
+
+  /** Returns a history that stores nothing, but whose {@link #getLimitBytes} follows this one's. */
+  public EventHistory copyLimits() {
+    EventHistory copy = new EventHistory(/* storesEvents= */ false);
+    copy.peakRecordCount = peakRecordCount;
+    return copy;
+  }
+
+  /** Returns the size up to which the events may grow. */
+  public long getLimitBytes() {
+    long limitBytes = 0;
+    for (int ordinal = 0; ordinal < rings.length; ordinal++) {
+      limitBytes += EventClass.ALL.get(ordinal).computeLimitBytes(peakRecordCount);
+    }
+    return limitBytes;
+  }
+
+  /**
+   * Sets the context of the following events. A {@code timeMillis} of 0 suppresses them: earlier
+   * releases logged no time, and their snapshots have no events, so their logs must yield none.
+   */
+  public void startChange(
+      long timeMillis,
+      long revision,
+      DecisionCause cause,
+      int causeLink,
+      int controllerId,
+      long tokenId) {
+    writer.timeMillis = timeMillis;
+    writer.revision = revision;
+    writer.cause = cause;
+    writer.causeLink = causeLink;
+    writer.controllerId = controllerId;
+    writer.tokenId = tokenId;
+  }
+
+  /** Records a change of a record if the current decision has revised it. */
+  public void recordChange(@Nullable EncodedRecord before, EncodedRecord after, int recordCount) {
+    if (after.getRevision() != writer.revision || writer.timeMillis == 0) {
+      return;
+    }
+    peakRecordCount = Math.max(peakRecordCount, recordCount);
+    if (!storesEvents) {
+      return;
+    }
+    EventKind kind = RevisionComparison.classifyChange(before, after);
+    if (before != null && before.getRevision() == after.getRevision()) {
+      // A further operation of the same decision, such as that of another leg.
+      if (kind == EventKind.REVISED || before.getPhase() != Phase.ACTIVE) {
+        return;
+      }
+    } else if (LinkFailures.isLinkFailure(writer.cause, writer.causeLink)) {
+      countFailure(kind);
+    }
+    writer.writeRevision(prepareRing(kind), kind, before, after);
+  }
+
+  private void countFailure(EventKind kind) {
+    if (!failures.isInProgress(writer.cause, writer.causeLink, writer.timeMillis)) {
+      EventRing.Page page = writer.writeLinkFailure(prepareRing(EventKind.LINK_FAILED));
+      failures.addFailure(writer.cause, writer.causeLink, page, page.length);
+    }
+    failures.countReservation(
+        writer.cause, writer.causeLink, writer.timeMillis, kind == EventKind.DOWN);
+  }
+
+  /** Returns whether an event of the current change would be stored. */
+  public boolean isRecording() {
+    return storesEvents && writer.timeMillis != 0;
+  }
+
+  public void recordEvent(OperatorEvent event) {
+    if (isRecording()) {
+      writer.writeOperatorEvent(prepareRing(event.kind()), event);
+    }
+  }
+
+  private EventRing prepareRing(EventKind kind) {
+    EventClass eventClass = EventClass.classifyEvent(kind, writer.cause);
+    EventRing ring = rings[eventClass.ordinal()];
+    if (ring.needsPage()) {
+      addPage(eventClass, ring);
+    }
+    return ring;
+  }
+
+  private void addPage(EventClass eventClass, EventRing ring) {
+    openCaptures.removeIf(EventCapture::isClosed);
+    ring.addPage(
+        writer.lastNumber + 1,
+        writer.timeMillis,
+        writer.revision,
+        eventClass.computeLimitBytes(peakRecordCount),
+        !openCaptures.isEmpty());
+    if (eventClass == EventClass.LINK_FAILURE) {
+      failures.removeDiscardedFailures();
+    }
+  }
+
+  /** Returns the current events for any one thread, in time proportional to their pages. */
+  public EventCapture captureEvents() {
+    StoredEvents.Builder header =
+        StoredEvents.newBuilder()
+            .setLastNumber(writer.lastNumber)
+            .setPeakRecordCount(peakRecordCount);
+    var pagesByClass = Arrays.stream(rings).map(EventRing::capturePages).toList();
+    for (int ordinal = 0; ordinal < rings.length; ordinal++) {
+      header
+          .addPageCounts(pagesByClass.get(ordinal).size())
+          .addDiscardedUntilMillis(rings[ordinal].getDiscardedUntilMillis());
+    }
+    EventCapture capture = new EventCapture(header.build(), pagesByClass);
+    openCaptures.removeIf(EventCapture::isClosed);
+    openCaptures.add(capture);
+    return capture;
+  }
+
+  /** Fills this history, which must be new, with the result of {@link EventCapture#writePages}. */
+  public void readPages(StoredEvents header, CodedInputStream input) throws IOException {
+    writer.lastNumber = header.getLastNumber();
+    peakRecordCount = header.getPeakRecordCount();
+    for (int ordinal = 0; ordinal < header.getPageCountsCount(); ordinal++) {
+      rings[ordinal].setDiscardedUntilMillis(header.getDiscardedUntilMillis(ordinal));
+      for (int count = header.getPageCounts(ordinal); count > 0; count--) {
+        EventRing.Page page = rings[ordinal].loadPage(input.readByteArray());
+        if (ordinal == EventClass.LINK_FAILURE.ordinal()) {
+          loadFailures(page);
+        }
+      }
+    }
+  }
+
+  private void loadFailures(EventRing.Page page) {
+    EventReader event = new EventReader();
+    for (int offset = EventFormat.PAGE_HEADER_BYTES; offset < page.length; ) {
+      event.readHead(page.data, offset);
+      event.readBody();
+      offset += EventFormat.readEventLength(page.data, offset);
+      failures.addFailure(event.getCause(), event.getLink(), page, offset);
+    }
+  }
+}

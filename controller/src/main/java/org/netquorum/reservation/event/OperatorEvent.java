@@ -1,0 +1,11 @@
+package org.netquorum.reservation.event;
+
+import org.netquorum.reservation.wire.EventDetails;
+
+/**
+ * A change of the inventory, a drain or a token.
+ *
+ * @param name of the token; otherwise empty
+ * @param link a directed link, or {@link EventHistory#NO_LINK}
+ */
+public record OperatorEvent(EventKind kind, String name, int link, EventDetails details) {}

@@ -1,0 +1,263 @@
+package org.netquorum.reservation.state;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.netquorum.consensus.StateMachine;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.Demand;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.LegRole;
+import org.netquorum.reservation.event.EventCapture;
+import org.netquorum.reservation.event.EventFilter;
+import org.netquorum.reservation.event.EventKind;
+import org.netquorum.reservation.event.EventReader;
+import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.StoredSwitchAttributes;
+
+/** The bounds of the events, and their snapshots. {@code EventTest} has their API. */
+class EventHistoryTest {
+  private static final int[] FIRST_PATH = {0, 4, 8, 12, 16};
+  private static final int[] SECOND_PATH = {2, 6, 10, 14, 18};
+
+  private final DecisionFixture fixture = new DecisionFixture(/* capacityMbps= */ 1_000_000);
+  private final List<ReservationStateMachine> otherReplicas = new ArrayList<>();
+  private long timeMillis = 1_800_000_000_000L;
+
+  @BeforeEach
+  void startTimedBlock() {
+    fixture.writer.startBlock(fixture.writer.getSequence(), timeMillis);
+  }
+
+  /** Each decision takes 1 ms. */
+  private long applyDecision(DecisionCause cause, int link) {
+    fixture.writer.endDecision(new DecisionContext(cause, link, 2, /* tokenId= */ -7));
+    ByteString block = fixture.writer.finishBlock();
+    fixture.replica.apply(++fixture.logIndex, block);
+    otherReplicas.forEach(replica -> replica.apply(fixture.logIndex, block));
+    fixture.writer.startBlock(fixture.writer.getSequence(), ++timeMillis);
+    return fixture.replica.getLastSequence();
+  }
+
+  private int createRecord(String id) {
+    int slot = fixture.addCreate(fixture.state, id, null, 1, FIRST_PATH);
+    applyDecision(DecisionCause.REQUEST, DecisionContext.NO_LINK);
+    return slot;
+  }
+
+  private void resizeRepeatedly(int slot, int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.writer.addResize(slot, 2 + index % 2, /* isAwaited= */ false);
+      applyDecision(DecisionCause.REQUEST, DecisionContext.NO_LINK);
+    }
+  }
+
+  private void moveRecord(int slot, int[] links, int failedLink) {
+    fixture.writer.addMove(slot, 1, links, fixture.state.findFreeLabels(links), false);
+    long revision = applyDecision(DecisionCause.LINK_DOWN, failedLink);
+    fixture.writer.addConfirm(slot, LegRole.FORWARD_PRIMARY, revision);
+    applyDecision(DecisionCause.SWITCH_REPORT, DecisionContext.NO_LINK);
+  }
+
+  private void changeInventory(InventoryChange.Builder change) {
+    fixture.writer.addInventoryChunk(2, fixture.createChunk(change), /* accepted= */ true);
+    applyDecision(DecisionCause.INVENTORY_CHANGE, DecisionContext.NO_LINK);
+  }
+
+  private <T> List<T> listEvents(EventFilter filter, Function<EventReader, T> getValue) {
+    List<T> values = new ArrayList<>();
+    try (EventCapture capture = fixture.state.getEvents().captureEvents()) {
+      capture.visitEvents(filter, false, 0, event -> values.add(getValue.apply(event)));
+    }
+    return values;
+  }
+
+  private List<String> listFailures() {
+    return listEvents(
+        new EventFilter().requireKind(EventKind.LINK_FAILED::equals),
+        event -> event.getLink() + ": " + event.getMovedCount() + "/" + event.getDownCount());
+  }
+
+  private long getDiscardedUntilMillis(EventFilter filter) {
+    try (EventCapture capture = fixture.state.getEvents().captureEvents()) {
+      return capture.getDiscardedUntilMillis(filter);
+    }
+  }
+
+  @Test
+  void largeFailureAndManyWritesKeepTheEarlierOperatorAndFailureEvents() {
+    changeInventory(
+        InventoryChange.newBuilder()
+            .addSwitchAttributes(
+                StoredSwitchAttributes.newBuilder().setSwitchIndex(1).addDrainedPorts(0)));
+    int early = createRecord("early");
+    moveRecord(early, SECOND_PATH, 4);
+    int[] slots = IntStream.range(0, 150_000).map(index -> createRecord("r" + index)).toArray();
+    for (int slot : slots) {
+      moveRecord(slot, SECOND_PATH, 0);
+    }
+    resizeRepeatedly(slots[0], 400_000);
+
+    assertEquals(
+        List.of(EventKind.DRAIN_STARTED, EventKind.LINK_FAILED, EventKind.LINK_FAILED),
+        listEvents(
+            new EventFilter().requireKind(kind -> !kind.isOfReservation()), EventReader::getKind));
+    assertEquals(List.of("4: 1/0", "0: 150000/0"), listFailures());
+    EventFilter moves = new EventFilter().requireCause(DecisionCause.LINK_DOWN);
+    assertEquals(150_003, listEvents(moves, EventReader::getKind).size());
+    assertEquals(0, getDiscardedUntilMillis(moves));
+    assertEquals(
+        List.of(EventKind.MOVED),
+        listEvents(new EventFilter().requireReservation("early"), EventReader::getKind));
+  }
+
+  @Test
+  void fullRingKeepsTheNewestEventsWithinItsLimitAndSaysWhatItDiscarded() throws IOException {
+    resizeRepeatedly(createRecord("r"), 200_000);
+    List<Long> times = listEvents(new EventFilter(), EventReader::getTimeMillis);
+    assertTrue(times.size() > 30_000 && times.size() < 100_000, "count " + times.size());
+    assertEquals(LongStream.range(times.getFirst(), timeMillis).boxed().toList(), times);
+    assertEquals(times.getFirst(), getDiscardedUntilMillis(new EventFilter()));
+    assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 2 << 20);
+  }
+
+  @Test
+  void pagesInBothOrdersListEachEventOnce() {
+    int slot = createRecord("r");
+    for (int round = 0; round < 2000; round++) {
+      resizeRepeatedly(slot, 2);
+      moveRecord(slot, round % 2 == 0 ? SECOND_PATH : FIRST_PATH, 0);
+    }
+    List<Long> expected = LongStream.rangeClosed(1, 6002).boxed().toList();
+    try (EventCapture capture = fixture.state.getEvents().captureEvents()) {
+      for (boolean isNewestFirst : List.of(false, true)) {
+        List<Long> numbers = new ArrayList<>();
+        for (int page = 0; page * 7 < expected.size(); page++) {
+          capture.visitEvents(
+              new EventFilter(),
+              isNewestFirst,
+              isNewestFirst ? expected.size() - 7L * page : 1 + 7L * page,
+              event -> numbers.add(event.getNumber()) && numbers.size() % 7 != 0);
+        }
+        assertEquals(isNewestFirst ? expected.reversed() : expected, numbers);
+      }
+    }
+  }
+
+  @Test
+  void replicaThatLoadsASnapshotDuringAFailureContinuesEqually() throws IOException {
+    int first = createRecord("first");
+    int second = createRecord("second");
+    resizeRepeatedly(first, 60_000);
+    moveRecord(first, SECOND_PATH, 0);
+    ByteString expected = DecisionFixture.writeSnapshot(fixture.state);
+    StateMachine.Snapshot capture = fixture.state.captureSnapshot();
+    otherReplicas.add(DecisionFixture.readSnapshot(expected));
+
+    fixture.writer.addMarkDown(second, DownReason.NO_PATH);
+    applyDecision(DecisionCause.LINK_DOWN, 1);
+    resizeRepeatedly(first, 60_000);
+    moveRecord(first, FIRST_PATH, 0);
+
+    assertEquals(List.of("0: 1/1", "0: 1/0"), listFailures());
+    assertEquals(
+        DecisionFixture.writeSnapshot(fixture.state),
+        DecisionFixture.writeSnapshot(otherReplicas.getFirst().getState()));
+    ByteString.Output lateOutput = ByteString.newOutput();
+    capture.writeTo(lateOutput);
+    assertEquals(expected, lateOutput.toByteString());
+  }
+
+  @Test
+  void eventKeepsItsNamesAndPathsAlsoInARestoredBackup() throws IOException {
+    DemandOptions defaults =
+        DemandOptions.DEFAULT
+            .withDescription("d\u00e9j\u00e0")
+            .withExclusions(
+                new DemandOptions.Exclusions(List.of("s9", "s1000"), List.of(), List.of("duct")));
+    DemandOptions options =
+        new DemandOptions(
+            false,
+            false,
+            defaults.payload(),
+            defaults.priority(),
+            defaults.protection(),
+            defaults.exclusions(),
+            defaults.description(),
+            "t\u00e9nant");
+    fixture.writer.addCreate(
+        0,
+        "\u00fc-id",
+        new Demand(0, 5, 1000, null, options),
+        fixture.state.findFreeBindingLabel(0),
+        1,
+        FIRST_PATH,
+        fixture.state.findFreeLabels(FIRST_PATH),
+        false);
+    applyDecision(DecisionCause.REQUEST, DecisionContext.NO_LINK);
+    createRecord("other");
+    moveRecord(0, SECOND_PATH, 4);
+
+    ByteString backup =
+        RestoredSnapshots.convertSnapshot(DecisionFixture.writeSnapshot(fixture.state), 1);
+    List<String> names = new ArrayList<>();
+    DecisionFixture.readSnapshot(backup)
+        .getState()
+        .getEvents()
+        .captureEvents()
+        .visitEvents(
+            new EventFilter().omitOtherTenants("t\u00e9nant").requireKind(EventKind.MOVED::equals),
+            /* isNewestFirst= */ false,
+            /* firstNumber= */ 0,
+            event -> {
+              assertArrayEquals(FIRST_PATH, event.decodePath(EventReader.PathRole.OLD));
+              assertArrayEquals(SECOND_PATH, event.decodePath(EventReader.PathRole.NEW));
+              assertEquals(-7, event.getTokenId());
+              return names.add(event.decodeTenant() + " " + event.decodeName());
+            });
+    assertEquals(List.of("t\u00e9nant \u00fc-id"), names);
+    assertEquals(
+        List.of("other", ""),
+        listEvents(new EventFilter().omitOtherTenants(""), EventReader::decodeName));
+  }
+
+  @Test
+  void largeInventoryChangeListsOnlyItsFirstElementsAndItsTotals() {
+    InventoryChange.Builder change = InventoryChange.newBuilder();
+    for (int index = DecisionFixture.SWITCH_COUNT; index < 1000; index++) {
+      change.addSwitchIndexes(index).addSwitchIds("s" + index).addDpids(index + 1).addRegions("r");
+    }
+    changeInventory(change);
+    List<EventKind> kinds = listEvents(new EventFilter(), EventReader::getKind);
+    assertEquals(257, kinds.size());
+    assertEquals(
+        List.of(EventKind.SWITCH_ADDED, EventKind.INVENTORY_LOADED), kinds.subList(255, 257));
+  }
+
+  @Test
+  void leaderStoresNoEventsButBudgetsTheirLimit() {
+    ReplicaState leaderState = fixture.state.copy();
+    for (int index = 0; index < 20_000; index++) {
+      fixture.addCreate(leaderState, "r" + index, null, 1, FIRST_PATH);
+      leaderState.applyDecision(fixture.writer.endDecision(), 0);
+    }
+    long initialLimitBytes = fixture.state.getEvents().getLimitBytes();
+    fixture.replica.apply(++fixture.logIndex, fixture.finishBlock());
+    assertTrue(fixture.state.getEvents().getLimitBytes() > initialLimitBytes);
+    assertEquals(
+        MemoryBudget.LARGEST.computeFreeBytes(fixture.state),
+        MemoryBudget.LARGEST.computeFreeBytes(leaderState));
+    assertEquals(0, leaderState.getEvents().captureEvents().getLastNumber());
+  }
+}
