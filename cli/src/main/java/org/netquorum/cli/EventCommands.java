@@ -157,6 +157,9 @@ final class EventCommands {
     if (!event.getReservationId().isEmpty() || !event.getToken().isEmpty()) {
       return event.getReservationId() + event.getToken();
     }
+    if (!event.getTenant().isEmpty()) {
+      return event.getTenant();
+    }
     if (event.hasLink()) {
       return formatLink(event.getLink());
     }

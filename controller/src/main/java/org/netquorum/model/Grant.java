@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant the one tenant whose reservations the token reaches, or null for all
  * @param highestPriority the highest priority with which the token may take bandwidth
+ * @param seesTokens whether the token may read the events of tokens
  */
-public record Grant(@Nullable String tenant, int highestPriority) {
+public record Grant(@Nullable String tenant, int highestPriority, boolean seesTokens) {
   /** The stored name of the tenant of all tokens and reservations that name none. */
   public static final String DEFAULT_TENANT = "";
 
@@ -22,9 +23,14 @@ public record Grant(@Nullable String tenant, int highestPriority) {
   /** Stands for all tenants in a token. */
   public static final String ALL_TENANTS = "*";
 
-  public static final Grant UNRESTRICTED = new Grant(null, DemandOptions.HIGHEST_PRIORITY);
+  public static final Grant UNRESTRICTED =
+      new Grant(null, DemandOptions.HIGHEST_PRIORITY, /* seesTokens= */ true);
 
   private static final char ID_SEPARATOR = ':';
+
+  public Grant(@Nullable String tenant, int highestPriority) {
+    this(tenant, highestPriority, /* seesTokens= */ false);
+  }
 
   /** Returns the name that the API has for the stored name of a tenant. */
   public static String formatTenant(String storedName) {

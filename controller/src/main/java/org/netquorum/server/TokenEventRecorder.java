@@ -53,6 +53,7 @@ record TokenEventRecorder(ReservationStateMachine reservations)
     var changes =
         new FieldChanges<>(before, after)
             .compareField("role", value -> TokenTable.getRole(value).getName())
+            .compareField("tenant", TokenRecord::getTenant)
             .compareField(
                 "highest_priority",
                 value -> value.hasHighestPriority() ? value.getHighestPriority() : null);

@@ -21,8 +21,12 @@ import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.Tenant;
+import org.netquorum.api.TenantServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.model.DecisionCause;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
 import org.netquorum.reservation.event.EventKind;
 
 /** The events that the API shows after writes, failures and operators' changes. */
@@ -122,8 +126,10 @@ class EventTest extends ThreeRouteFixture {
             "LINK_FAILED LINK_DOWN a-x",
             "MOVED flexible LINK_DOWN a-x axb>ayb");
     ListEventsRequest.Builder since = ListEventsRequest.newBuilder().setSince(failure.getTime());
-    assertEquals(expected, describeEvents(since.setSwitch("a").setPort(1)).stream().sorted().toList());
-    assertEquals(expected, describeEvents(since.setSwitch("x").setPort(1)).stream().sorted().toList());
+    assertEquals(
+        expected, describeEvents(since.setSwitch("a").setPort(1)).stream().sorted().toList());
+    assertEquals(
+        expected, describeEvents(since.setSwitch("x").setPort(1)).stream().sorted().toList());
     assertEquals(List.of(expected.getLast()), describeEvents(since.setSwitch("y").setPort(0)));
     assertEquals(List.of(), describeEvents(since.setSwitch("a").setPort(3)));
     assertEquals(
@@ -176,6 +182,39 @@ class EventTest extends ThreeRouteFixture {
   }
 
   @Test
+  void tenantSeesOnlyTheEventsOfItsOwnReservations() {
+    startCluster();
+    call(
+        TenantServiceGrpc.getPutTenantMethod(),
+        Tenant.newBuilder().setName("red").setMaxMbps(50).build());
+    reserve(createRequest("red:r", 1, 10_000));
+    reserve(createRequest("r", 1, 10_000));
+    ListEventsRequest.Builder all = ListEventsRequest.newBuilder();
+    assertEquals(
+        List.of("", "red", "red", "default"),
+        listEvents(all).stream().map(Event::getTenant).toList());
+    assertEquals("TENANT_ADDED INVENTORY_CHANGE max_mbps=>50", describeEvents(all).get(1));
+    assertEquals(
+        List.of("RESERVED r REQUEST >axb"), describeEvents(all.clone().setTenant("default")));
+
+    deployment.setGrant(new Grant("red", DemandOptions.DEFAULT_PRIORITY));
+    assertEquals(List.of("RESERVED r REQUEST >axb"), describeEvents(all));
+    assertEquals(List.of("red"), readHistory("r").stream().map(Event::getTenant).toList());
+
+    deployment.setGrant(new Grant(Grant.DEFAULT_TENANT, DemandOptions.DEFAULT_PRIORITY));
+    assertEquals(List.of("", "default"), listEvents(all).stream().map(Event::getTenant).toList());
+    assertEquals(Reason.NOT_FOUND, readHistoryRefusal("red:r"));
+  }
+
+  private Reason readHistoryRefusal(String id) {
+    GetHistoryRequest request = GetHistoryRequest.newBuilder().setId(id).build();
+    return deployment
+        .retryCall(MEMBER_IDS, EventServiceGrpc.getGetHistoryMethod(), request)
+        .awaitCompletion()
+        .getReason();
+  }
+
+  @Test
   void controllerWithAWipedDiskHasTheSameEvents() {
     startCluster();
     reserve(createRequest("r", 1, 10_000));
@@ -218,13 +257,7 @@ class EventTest extends ThreeRouteFixture {
               .awaitCompletion()
               .getReason());
     }
-    GetHistoryRequest absent = GetHistoryRequest.newBuilder().setId("absent").build();
-    assertEquals(
-        Reason.NOT_FOUND,
-        deployment
-            .retryCall(MEMBER_IDS, EventServiceGrpc.getGetHistoryMethod(), absent)
-            .awaitCompletion()
-            .getReason());
+    assertEquals(Reason.NOT_FOUND, readHistoryRefusal("absent"));
   }
 
   /** The API converts both enums by name. */

@@ -24,12 +24,19 @@ public enum EventKind {
   DRAIN_STARTED,
   DRAIN_ENDED,
   TOKEN_CREATED,
-  TOKEN_REVOKED;
+  TOKEN_REVOKED,
+  TENANT_ADDED,
+  TENANT_CHANGED,
+  TENANT_REMOVED;
 
   public static final List<EventKind> ALL = List.of(values());
 
   public boolean isOfReservation() {
     return compareTo(RELEASED) <= 0;
+  }
+
+  public boolean isOfTenant() {
+    return this == TENANT_ADDED || this == TENANT_CHANGED || this == TENANT_REMOVED;
   }
 
   public boolean isOfToken() {

@@ -208,7 +208,7 @@ public final class EventReader {
     return Arrays.copyOfRange(links.elements(), firstHop, firstHop + hopCounts[role.ordinal()]);
   }
 
-  /** Returns the id of the reservation or the name of the token, and otherwise an empty string. */
+  /** Returns the id of the reservation or the name of the token or tenant, if any. */
   public String decodeName() {
     return new String(data, nameOffset, nameLength, StandardCharsets.UTF_8);
   }

@@ -3,9 +3,11 @@ package org.netquorum.reservation.event;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -14,6 +16,7 @@ import org.netquorum.reservation.wire.EventDetails;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.StoredLinkAttributes;
 import org.netquorum.reservation.wire.StoredSwitchAttributes;
+import org.netquorum.reservation.wire.StoredTenant;
 
 /** Derives the events of one inventory change. */
 public final class InventoryEvents {
@@ -32,7 +35,7 @@ public final class InventoryEvents {
   public static List<OperatorEvent> listEvents(
       Inventory base, Inventory target, InventoryChange change) {
     InventoryEvents comparison = new InventoryEvents(base, target);
-    if (base.getSwitchCount() == 0) {
+    if (base.getSwitchCount() == 0 && target.getSwitchCount() > 0) {
       return List.of(comparison.compareTotals());
     }
     List<OperatorEvent> events = new ArrayList<>();
@@ -52,6 +55,47 @@ public final class InventoryEvents {
       events.set(MAX_ELEMENT_EVENT_COUNT, comparison.compareTotals());
     }
     return events;
+  }
+
+  /** {@code before} and {@code after} find a tenant by its stored name. */
+  public static List<OperatorEvent> listTenantEvents(
+      Function<String, @Nullable StoredTenant> before,
+      Function<String, @Nullable StoredTenant> after,
+      InventoryChange change) {
+    return Stream.concat(
+            change.getRemovedTenantsList().stream(),
+            change.getTenantsList().stream().map(StoredTenant::getName))
+        .filter(name -> !Objects.equals(before.apply(name), after.apply(name)))
+        .map(name -> compareTenant(name, before.apply(name), after.apply(name)))
+        .toList();
+  }
+
+  private static OperatorEvent compareTenant(
+      String name, @Nullable StoredTenant before, @Nullable StoredTenant after) {
+    return new OperatorEvent(
+        before == null
+            ? EventKind.TENANT_ADDED
+            : after == null ? EventKind.TENANT_REMOVED : EventKind.TENANT_CHANGED,
+        name,
+        EventHistory.NO_LINK,
+        new FieldChanges<>(before, after)
+            .compareField("max_mbps", tenant -> tenant.hasMaxMbps() ? tenant.getMaxMbps() : null)
+            .compareField(
+                "max_reservations",
+                tenant -> tenant.hasMaxReservations() ? tenant.getMaxReservations() : null)
+            .compareField("endpoints", InventoryEvents::formatEndpoints)
+            .getDetails()
+            .build());
+  }
+
+  private static List<String> formatEndpoints(StoredTenant tenant) {
+    return IntStream.range(0, tenant.getEndpointSwitchesCount())
+        .mapToObj(index ->
+            tenant.getEndpointSwitches(index)
+                + (tenant.getEndpointPorts(index) == 0
+                    ? ""
+                    : ":" + Integer.toUnsignedString(tenant.getEndpointPorts(index))))
+        .toList();
   }
 
   /** Stops one event beyond the limit. */

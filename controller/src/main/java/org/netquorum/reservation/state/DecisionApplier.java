@@ -479,9 +479,13 @@ final class DecisionApplier {
       bookings.getAccessPorts().requireWithinCapacities(inventory, attributes.getSwitchIndex());
     }
     if (inventoryChange.getTenantsCount() + inventoryChange.getRemovedTenantsCount() > 0) {
+      Tenants previous = state.tenants;
       state.tenants =
-          state.tenants.withChanges(
+          previous.withChanges(
               inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList());
+      InventoryEvents.listTenantEvents(
+              previous::findTenant, state.tenants::findTenant, inventoryChange)
+          .forEach(state.events::recordEvent);
     }
     store.setBookings(bookings);
     if (state.events.isRecording()) {

@@ -78,6 +78,8 @@ final class Authorizer implements ServerInterceptor {
               ReservationServiceGrpc.getGetReservationMethod(),
               ReservationServiceGrpc.getListReservationsMethod(),
               ReservationServiceGrpc.getWatchReservationsMethod(),
+              EventServiceGrpc.getListEventsMethod(),
+              EventServiceGrpc.getGetHistoryMethod(),
               TenantServiceGrpc.getGetTenantMethod(),
               ClusterServiceGrpc.getGetStatusMethod(),
               CallServiceGrpc.getGetFenceMethod(),

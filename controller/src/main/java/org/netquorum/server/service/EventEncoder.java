@@ -62,6 +62,8 @@ final class EventEncoder {
       encodeReservation(stored, event);
     } else if (stored.getKind() == EventKind.LINK_FAILED) {
       event.setMovedCount(stored.getMovedCount()).setDownCount(stored.getDownCount());
+    } else if (stored.getKind().isOfTenant()) {
+      event.setTenant(Grant.formatTenant(stored.decodeName()));
     } else {
       event.setToken(stored.decodeName());
     }
@@ -80,7 +82,7 @@ final class EventEncoder {
   private void encodeReservation(EventReader stored, Event.Builder event) {
     event
         .setReservationId(grant.localizeId(stored.decodeName()))
-        .setTenant(stored.decodeTenant())
+        .setTenant(Grant.formatTenant(stored.decodeTenant()))
         .setRevision(stored.getRevision())
         .setBandwidthMbps(stored.getBandwidthMbps())
         .setDownReason(ReservationEncoder.encodeDownReason(stored.getDownReason()));

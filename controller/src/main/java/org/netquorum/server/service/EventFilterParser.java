@@ -24,7 +24,10 @@ final class EventFilterParser {
     EventFilter filter = new EventFilter();
     String tenant = grant.tenant();
     if (tenant != null) {
-      filter.omitOtherTenants(tenant).requireKind(kind -> !kind.isOfToken());
+      filter.omitOtherTenants(tenant).requireKind(kind -> !kind.isOfTenant());
+    }
+    if (!grant.seesTokens()) {
+      filter.requireKind(kind -> !kind.isOfToken());
     }
     return grant.seesNetwork() ? filter : filter.requireKind(EventKind::isOfReservation);
   }
@@ -50,7 +53,7 @@ final class EventFilterParser {
     }
     if (!request.getTenant().isEmpty()) {
       filter
-          .omitOtherTenants(Arguments.checkName("tenant", request.getTenant()))
+          .omitOtherTenants(Arguments.parseIncludedTenant("tenant", request.getTenant(), grant))
           .requireKind(EventKind::isOfReservation);
     }
     return filter.requireTime(

@@ -105,7 +105,7 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
         observer,
         () -> {
           Grant grant = ApiCall.getCurrent().getGrant();
-          String id = grant.qualifyId(Arguments.checkName("id", request.getId()));
+          String id = Arguments.resolveId(grant, request.getId());
           Paging paging =
               Paging.parseFields(
                   request.getPageSize(), request.getNewestFirst(), request.getPageToken());

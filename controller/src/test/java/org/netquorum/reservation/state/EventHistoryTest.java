@@ -181,21 +181,12 @@ class EventHistoryTest {
 
   @Test
   void eventKeepsItsNamesAndPathsAlsoInARestoredBackup() throws IOException {
-    DemandOptions defaults =
+    DemandOptions options =
         DemandOptions.DEFAULT
+            .withTenant("t\u00e9nant")
             .withDescription("d\u00e9j\u00e0")
             .withExclusions(
                 new DemandOptions.Exclusions(List.of("s9", "s1000"), List.of(), List.of("duct")));
-    DemandOptions options =
-        new DemandOptions(
-            false,
-            false,
-            defaults.payload(),
-            defaults.priority(),
-            defaults.protection(),
-            defaults.exclusions(),
-            defaults.description(),
-            "t\u00e9nant");
     fixture.writer.addCreate(
         0,
         "\u00fc-id",
