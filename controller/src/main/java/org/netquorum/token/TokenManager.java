@@ -173,7 +173,7 @@ public final class TokenManager {
   }
 
   private void proposeUntilResolved(TokenCommand command) {
-    if (!changes.isEmpty() && command.equals(changes.getFirst().command)) {
+    if (!changes.isEmpty() && Objects.equals(command, changes.getFirst().command)) {
       log.proposeCommand(command);
       scheduler.schedule(RESEND_INTERVAL_NANOS, () -> proposeUntilResolved(command));
     }

@@ -142,10 +142,10 @@ public record MemoryBudget(long heapBytes, int memberCount) {
   private long computeUsedBytes(ReplicaState state) {
     Inventory inventory = state.getInventory();
     return computeLocalBytes(
-        estimateInventoryBytes(inventory)
-            + state.store.size.getHeapBytes()
-            + computeSharedRuleBytes(state),
-        estimateReplicatedBytes(inventory) + computeReplicatedRecordBytes(state))
+            estimateInventoryBytes(inventory)
+                + state.store.size.getHeapBytes()
+                + computeSharedRuleBytes(state),
+            estimateReplicatedBytes(inventory) + computeReplicatedRecordBytes(state))
         + EVENT_COPY_COUNT * state.events.getLimitBytes();
   }
 
