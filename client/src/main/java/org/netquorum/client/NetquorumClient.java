@@ -96,6 +96,8 @@ import org.netquorum.api.WatchReservationsRequest;
  * connections and session tokens; closing one closes all.
  */
 public final class NetquorumClient implements AutoCloseable {
+  private static final int MAX_LOAD_PAGE_SIZE = 5000;
+
   private final RetryingCall.Settings settings;
   private final ViewSession<TopologyView> topologySession;
   private final ViewSession<LoadView> loadSession;
@@ -343,6 +345,20 @@ public final class NetquorumClient implements AutoCloseable {
 
   public LoadView getLoad(ViewRequest request) {
     return await(getLoadAsync(request));
+  }
+
+  /** Reads link loads in a scope of any size. Each page has its own age. */
+  public void forEachLoadPage(ViewRequest request, Consumer<LoadView> consumer) {
+    ViewRequest.Builder page = request.toBuilder();
+    page.setPageSize(request.getPageSize() == 0 ? MAX_LOAD_PAGE_SIZE : request.getPageSize());
+    do {
+      LoadView view = getLoad(page.build());
+      consumer.accept(view);
+      page.setPageToken(view.getNextPageToken());
+      if (!request.getSessionToken().isEmpty()) {
+        page.setSessionToken(view.getSessionToken());
+      }
+    } while (!page.getPageToken().isEmpty());
   }
 
   /** Reads the quorum sizes and their history. */

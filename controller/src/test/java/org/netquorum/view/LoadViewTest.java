@@ -2,10 +2,12 @@ package org.netquorum.view;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.view.TopologyViewTest.assertRefused;
 import static org.netquorum.view.TopologyViewTest.createRequest;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.api.ApiException;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.LoadView;
 import org.netquorum.api.Reason;
@@ -48,6 +51,31 @@ class LoadViewTest {
     network.runMillis(1000);
     assertEquals(requestCount, cluster.statisticsRequestCount);
     assertEquals(72, cluster.readLoad(2, createRequest()).getLinksCount());
+  }
+
+  @Test
+  void pagesFromAnyControllersListEachLinkOnceAndPollOnlyTheirSwitches() {
+    ViewRequest.Builder request = createRequest().setPageSize(5);
+    LoadView page = cluster.readLoad(1, request);
+    assertEquals(5, page.getLinksList().stream().map(LinkLoad::getSource).distinct().count());
+    assertFalse(getObserver(5).isLoadPolled(5));
+    List<String> ports = new ArrayList<>(listPorts(page));
+    for (int id = 0; !page.getNextPageToken().isEmpty(); id++) {
+      page = cluster.readLoad(1 + id % 2, request.setPageToken(page.getNextPageToken()));
+      ports.addAll(listPorts(page));
+    }
+    assertEquals(listPorts(cluster.readLoad(2, createRequest())), ports);
+
+    request.setPageToken("-1");
+    assertEquals(
+        Reason.INVALID_ARGUMENT,
+        assertThrows(ApiException.class, () -> cluster.readLoad(1, request)).getReason());
+  }
+
+  private static List<String> listPorts(LoadView view) {
+    return view.getLinksList().stream()
+        .map(link -> link.getSource() + ":" + link.getSourcePort())
+        .toList();
   }
 
   @Test

@@ -18,8 +18,10 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.api.ViewServiceGrpc;
+import org.netquorum.reservation.Arguments;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.view.NetworkView;
+import org.netquorum.view.load.LoadReader;
 import org.netquorum.view.read.RenewableReply;
 import org.netquorum.view.read.ViewReply;
 
@@ -72,6 +74,7 @@ public final class ViewGrpcService implements BindableService {
   }
 
   private void getTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
+    requireNoPage(request);
     Runnable read = () -> serveRead(request, observer, () -> view.readTopology(request));
     if (request.getWaitForChangeMs() == 0 || !caughtUp.getAsBoolean()) {
       read.run();
@@ -86,6 +89,11 @@ public final class ViewGrpcService implements BindableService {
 
   private void getLoad(ViewRequest request, StreamObserver<ViewReply> observer) {
     requireNoWait(request);
+    Arguments.checkRange(
+        "page_size",
+        Integer.toUnsignedLong(request.getPageSize()),
+        request.getPageToken().isEmpty() ? 0 : 1,
+        LoadReader.MAX_SWITCH_COUNT);
     serveRead(request, observer, () -> view.readLoad(request));
   }
 
@@ -110,6 +118,7 @@ public final class ViewGrpcService implements BindableService {
 
   public void watchTopology(ViewRequest request, StreamObserver<ViewReply> observer) {
     requireNoWait(request);
+    requireNoPage(request);
     if (!checkCaughtUp(observer)) {
       return;
     }
@@ -122,6 +131,13 @@ public final class ViewGrpcService implements BindableService {
     if (request.getWaitForChangeMs() != 0) {
       throw new ApiException(
           Reason.INVALID_ARGUMENT, "wait_for_change_ms applies only to topology reads");
+    }
+  }
+
+  private static void requireNoPage(ViewRequest request) {
+    if (request.getPageSize() != 0 || !request.getPageToken().isEmpty()) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT, "page_size and page_token apply only to load reads");
     }
   }
 

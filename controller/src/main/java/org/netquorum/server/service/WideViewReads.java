@@ -13,6 +13,9 @@ final class WideViewReads {
   /** The approximate JSON size of one directed link. */
   private static final long LINK_BYTES = 128;
 
+  /** Several times the mean degree of a carrier's switches. */
+  private static final int PAGE_LINKS_PER_SWITCH = 32;
+
   /** The directed links that start in each region. */
   private record LinkCounts(Inventory inventory, Multiset<String> regions) {}
 
@@ -28,7 +31,7 @@ final class WideViewReads {
       return read.get();
     }
     LinkCounts counts = linkCounts;
-    if (!counts.inventory().equals(inventories.get())) {
+    if (!counts.inventory().sharesGraph(inventories.get())) {
       counts = countLinks(inventories.get());
       linkCounts = counts;
     }
@@ -36,6 +39,9 @@ final class WideViewReads {
         request.getRegion().isEmpty()
             ? counts.regions().size()
             : counts.regions().count(request.getRegion());
+    if (request.getPageSize() > 0) {
+      linkCount = Math.min(linkCount, PAGE_LINKS_PER_SWITCH * request.getPageSize());
+    }
     return ApiCall.getCurrent().startLargeReply(LINK_BYTES * linkCount, read);
   }
 

@@ -28,7 +28,7 @@ import org.netquorum.view.wire.ViewMessage;
 /** Reads the load of each switch from the R nearest of its owner's W replicas. */
 public final class LoadReader {
   /** A read makes the owners poll each switch 6 to 8 times a second for 3 seconds. */
-  private static final int MAX_SWITCH_COUNT = 5000;
+  public static final int MAX_SWITCH_COUNT = 5000;
 
   private static final int TIMEOUT_TICKS = LoadReplica.HOLD_TICKS + 8;
 
@@ -96,7 +96,7 @@ public final class LoadReader {
     if (switchCount > MAX_SWITCH_COUNT) {
       throw new ApiException(
           Reason.INVALID_ARGUMENT,
-          "the scope has %d switches, and a load read is limited to %d; set region or switch"
+          "the scope has %d switches, and a load read is limited to %d; set page_size, region or switch"
               .formatted(switchCount, MAX_SWITCH_COUNT));
     }
     scheduleAttempt(new Attempt(read, 1, read.scope().switches()));

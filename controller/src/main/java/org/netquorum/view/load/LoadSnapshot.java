@@ -50,6 +50,7 @@ public final class LoadSnapshot implements ViewReply {
     return LoadView.newBuilder()
         .addAllStaleSwitches(label.getStaleSwitchIds())
         .setSessionToken(label.sessionToken())
+        .setNextPageToken(scope.nextPageToken())
         .build();
   }
 

@@ -1,6 +1,8 @@
 package org.netquorum.view.read;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,12 +15,14 @@ import org.netquorum.inventory.Inventory;
 /**
  * The part of one inventory that a read covers. Immutable.
  *
- * @param links one direction of each link; its source is one of {@code switches}
+ * @param links one direction of each link, or in a page each that leaves a switch; its source is
+ *     one of {@code switches}
  * @param switches the switches that the request names
  * @param requiredSwitches the ends of {@code links} whose staleness fails the read
  * @param outsideSwitches the other ends, which are outside the requested region
  * @param borderLinks the positions in {@code links} of links that leave the requested region
  * @param singlePort whether the request names a port
+ * @param nextPageToken empty unless this is a page of a scope with further switches
  */
 public record ViewScope(
     Inventory inventory,
@@ -27,7 +31,8 @@ public record ViewScope(
     int[] requiredSwitches,
     int[] outsideSwitches,
     BitSet borderLinks,
-    boolean singlePort) {
+    boolean singlePort,
+    String nextPageToken) {
 
   /** Resolves requests, and caches the wide scopes of the newest inventory. */
   static final class Resolver {
@@ -47,9 +52,41 @@ public record ViewScope(
         revision = inventory.getGraphRevision();
         scopesByRegion.clear();
       }
-      return scopesByRegion.computeIfAbsent(
-          request.getRegion(), region -> createRegionScope(inventory, region));
+      ViewScope scope =
+          scopesByRegion.computeIfAbsent(
+              request.getRegion(), region -> createRegionScope(inventory, region));
+      return request.getPageSize() == 0 ? scope : scope.selectPage(request);
     }
+  }
+
+  /** A page token is a switch index, which is the same on all controllers and never changes. */
+  private ViewScope selectPage(ViewRequest request) {
+    Integer firstIndex =
+        request.getPageToken().isEmpty()
+            ? Integer.valueOf(0)
+            : Ints.tryParse(request.getPageToken());
+    if (firstIndex == null || firstIndex < 0) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT, "page_token is not the next_page_token of a load reply");
+    }
+    int position = Arrays.binarySearch(switches, firstIndex);
+    int from = position < 0 ? -position - 1 : position;
+    int to = Math.min(switches.length, from + request.getPageSize());
+    if (to - from == switches.length) {
+      return this;
+    }
+    int[] pageSwitches = Arrays.copyOfRange(switches, from, to);
+    return new ViewScope(
+        inventory,
+        Arrays.stream(pageSwitches)
+            .flatMap(index -> Arrays.stream(inventory.getOutgoingLinks(index)))
+            .toArray(),
+        pageSwitches,
+        pageSwitches,
+        /* outsideSwitches= */ new int[0],
+        /* borderLinks= */ new BitSet(),
+        /* singlePort= */ false,
+        to == switches.length ? "" : Integer.toString(switches[to]));
   }
 
   /** Returns the directed links whose load the scope covers at one of {@link #switches}. */
@@ -145,6 +182,7 @@ public record ViewScope(
         ends.stream().toArray(),
         outside.stream().toArray(),
         borderLinks,
-        singlePort);
+        singlePort,
+        /* nextPageToken= */ "");
   }
 }
