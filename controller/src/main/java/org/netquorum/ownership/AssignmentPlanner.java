@@ -1,8 +1,12 @@
 package org.netquorum.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.ControllerStatus.State;
@@ -21,12 +25,19 @@ final class AssignmentPlanner {
   private static final int MIN_REBALANCE_COUNT = 8;
   private static final int REBALANCE_FRACTION_DIVISOR = 200;
 
+  /**
+   * The ingress rules of one round, unless one switch has more. Reconciling them takes about 0.2 s
+   * of a switch thread (journal/rebalancing-rate.md).
+   */
+  private static final int MAX_REBALANCE_RULE_COUNT = 10_000;
+
   // A move delays the installations on its switch, so rebalancing starts at a difference of a
   // quarter, and then continues to a tenth.
   private static final int START_IMBALANCE_DIVISOR = 4;
   private static final int STOP_IMBALANCE_DIVISOR = 10;
 
   private final OwnerTable owners;
+  private final IntUnaryOperator ingressCounts;
   private final BulkConnectionDetector bulkConnections = new BulkConnectionDetector();
 
   /**
@@ -47,7 +58,9 @@ final class AssignmentPlanner {
   /** The inventory for which the last round tried to rebalance, and moved nothing; otherwise -1. */
   private long balancedRevision = -1;
 
-  AssignmentPlanner(OwnerTable owners) {
+  /** {@code ingressCounts} maps a switch to the number of reservations that start at it. */
+  AssignmentPlanner(OwnerTable owners, IntUnaryOperator ingressCounts) {
+    this.ingressCounts = ingressCounts;
     this.owners = owners;
   }
 
@@ -143,20 +156,35 @@ final class AssignmentPlanner {
 
   private void rebalanceOwners(AssignmentRound round, int switchCount) {
     int maxChangeCount = Math.max(MIN_REBALANCE_COUNT, switchCount / REBALANCE_FRACTION_DIVISOR);
+    int freeRuleCount = MAX_REBALANCE_RULE_COUNT;
+    int oversizedIndex = -1;
     for (int switchIndex = 0;
         switchIndex < switchCount && round.getChangeCount() < maxChangeCount;
         switchIndex++) {
-      ControllerStatus owner = round.findRunningOwner(switchIndex);
-      ControllerStatus best = round.findBestController(switchIndex, true);
-      if (owner != null
-          && owner.isEligible()
-          && best != null
-          && best.state() == State.STABLE
-          && !round.isInBackoff(best, switchIndex)
-          && isImprovement(round, switchIndex, owner, best)) {
-        round.assignSwitch(switchIndex, best);
+      ControllerStatus better = findBetterOwner(round, switchIndex);
+      if (better != null && ingressCounts.applyAsInt(switchIndex) <= freeRuleCount) {
+        freeRuleCount -= ingressCounts.applyAsInt(switchIndex);
+        round.assignSwitch(switchIndex, better);
+      } else if (better != null) {
+        oversizedIndex = switchIndex;
       }
     }
+    if (round.getChangeCount() == 0 && oversizedIndex >= 0) {
+      round.assignSwitch(oversizedIndex, requireNonNull(findBetterOwner(round, oversizedIndex)));
+    }
+  }
+
+  private @Nullable ControllerStatus findBetterOwner(AssignmentRound round, int switchIndex) {
+    ControllerStatus owner = round.findRunningOwner(switchIndex);
+    ControllerStatus best = round.findBestController(switchIndex, true);
+    return owner != null
+            && owner.isEligible()
+            && best != null
+            && best.state() == State.STABLE
+            && !round.isInBackoff(best, switchIndex)
+            && isImprovement(round, switchIndex, owner, best)
+        ? best
+        : null;
   }
 
   private boolean isImprovement(

@@ -45,7 +45,8 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
     this.reservations = reservations;
     reports = new ReportTable(health);
     tracker = new ProposalTracker(scheduler);
-    planner = new AssignmentPlanner(owners);
+    planner =
+        new AssignmentPlanner(owners, index -> reservations.getIndex().countFromSwitch(index));
     pauses = new PauseDetector(scheduler::getNanos, PAUSE_THRESHOLD_NANOS);
   }
 

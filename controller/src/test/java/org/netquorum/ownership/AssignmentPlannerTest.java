@@ -21,7 +21,9 @@ class AssignmentPlannerTest {
   private static final int SWITCH_COUNT = 30_000;
 
   private final OwnershipStateMachine owners = new OwnershipStateMachine();
-  private final AssignmentPlanner planner = new AssignmentPlanner(owners);
+  private final int[] ingressCounts = new int[SWITCH_COUNT];
+  private final AssignmentPlanner planner =
+      new AssignmentPlanner(owners, index -> ingressCounts[index]);
   private final List<ControllerStatus> statuses = new ArrayList<>();
   private final Inventory inventory;
   private long roundCount;
@@ -60,6 +62,21 @@ class AssignmentPlannerTest {
 
     setSecondRegion(ControllerStatus.State.STABLE);
     assertTrue(Collections.max(applyRounds(35)) <= 150);
+    assertBalancedRegionalAndStable();
+  }
+
+  @Test
+  void rebalancingMovesABoundedNumberOfRulesAndEachLargerSwitchAlone() {
+    Arrays.fill(ingressCounts, 200);
+    ingressCounts[1] = 50_000;
+    applyRounds(10);
+    setSecondRegion(ControllerStatus.State.FAILED);
+    applyRounds(1);
+
+    setSecondRegion(ControllerStatus.State.STABLE);
+    List<Integer> batchSizes = applyRounds(100);
+    assertEquals(50, Collections.max(batchSizes));
+    assertTrue(batchSizes.contains(1));
     assertBalancedRegionalAndStable();
   }
 
