@@ -149,11 +149,17 @@ final class ChangeBuffer<T> {
   }
 
   private long findSequenceAfter(long index) {
-    long sequence = nextSequence;
-    while (sequence > firstSequence && indexes[toPosition(sequence - 1)] > index) {
-      sequence--;
+    long low = firstSequence;
+    long high = nextSequence;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (indexes[toPosition(middle)] > index) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
     }
-    return sequence;
+    return low;
   }
 
   private int toPosition(long sequence) {

@@ -5,8 +5,11 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,10 @@ import org.netquorum.server.api.ApiCall;
  * Streams the visible changes of one class. Each watcher has a virtual thread that waits for the
  * transport's flow control; a watcher that falls behind the buffer gets the full state again.
  *
+ * <p>A long transfer of the full state includes the changes since its capture, and omits what they
+ * supersede, so the watcher need not finish it before the buffer wraps
+ * (journal/national-watches.md).
+ *
  * <p>A stream starts with a linearizable read, and skips the changes that were superseded by then.
  * It therefore shows nothing older than a reply that preceded its start.
  *
@@ -37,10 +44,11 @@ import org.netquorum.server.api.ApiCall;
  * @param <M> a message of the stream
  */
 public abstract class ChangeFeed<T, M> {
-  private static final int BUFFER_CAPACITY = 1 << 16;
-
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long BUFFER_BYTES = Math.max(16 << 20, HEAP_BYTES / 64);
+
+  /** As many changes of a typical reservation as {@code BUFFER_BYTES} hold. */
+  private static final int BUFFER_CAPACITY = (int) Math.min(1 << 20, BUFFER_BYTES / 256);
 
   /**
    * Every watcher may hold a message as objects, and the server library retains the first of each
@@ -51,6 +59,10 @@ public abstract class ChangeFeed<T, M> {
   private static final int MESSAGE_WEIGHT = Math.clamp(HEAP_BYTES >> 21, 1, 2000);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** A transfer of the full state sends the new changes at this interval. */
+  private static final long TRANSFER_SLICE_NANOS = 250_000_000L;
+
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
 
@@ -84,6 +96,9 @@ public abstract class ChangeFeed<T, M> {
 
   /** Returns a key that is equal for the changes that supersede each other. */
   abstract Object decodeKey(int[] encodedChange);
+
+  /** Returns the position in the full state of the element that {@code change} replaces. */
+  abstract int getElementIndex(T change);
 
   /** No stream starts while this is false. */
   boolean isStateReadable() {
@@ -139,8 +154,8 @@ public abstract class ChangeFeed<T, M> {
         Thread.ofVirtual()
             .name("watch")
             .unstarted(() -> {
-              try {
-                sendChanges(resumeIndex, stream, call);
+              try (StateSender sender = new StateSender(stream, call)) {
+                sendChanges(resumeIndex, stream, call.getGrant(), sender);
                 stream.onError(
                     new ApiException(
                             Reason.NO_QUORUM,
@@ -157,9 +172,9 @@ public abstract class ChangeFeed<T, M> {
   }
 
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
-  private void sendChanges(long resumeIndex, ServerCallStreamObserver<M> stream, ApiCall call)
+  private void sendChanges(
+      long resumeIndex, ServerCallStreamObserver<M> stream, Grant grant, StateSender sender)
       throws InterruptedException {
-    Grant grant = call.getGrant();
     Cursor cursor = new Cursor(resumeIndex, 0, false, null);
     long progressNanos = stateThread.getNanos();
     long sendNanos = progressNanos - HEARTBEAT_NANOS;
@@ -181,21 +196,20 @@ public abstract class ChangeFeed<T, M> {
           progressNanos = stateThread.getNanos();
         }
         case FullState<T> state -> {
-          sendFullState(state, stream, call);
+          sender.startTransfer(state);
           cursor = new Cursor(state.position(), 0, true, null);
-          sendNanos = stateThread.getNanos();
-          progressNanos = sendNanos;
         }
         case Changes<T>(ChangeBuffer.Batch<T> batch, long batchPosition) -> {
           List<T> included =
               batch.changes().stream().filter(change -> isIncluded(change, grant)).toList();
+          sender.omitElements(batch.changes());
+          boolean hasPosition = !batch.isPartial() && !sender.isActive();
           boolean endsPartialEntry = cursor.partialCount() > 0 && !batch.isPartial();
           if (!included.isEmpty()
               || endsPartialEntry
               || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
             StallTimeout.waitUntilReady(stream, stateThread::getNanos);
-            stream.onNext(
-                encodeMessage(included, false, batch.isPartial() ? 0 : batchPosition, grant));
+            stream.onNext(encodeMessage(included, false, hasPosition ? batchPosition : 0, grant));
             sendNanos = stateThread.getNanos();
           }
           cursor =
@@ -210,36 +224,96 @@ public abstract class ChangeFeed<T, M> {
           progressNanos = stateThread.getNanos();
         }
       }
-      if (!hasBacklog) {
+      if (sender.isActive() && !hasBacklog && !(update instanceof Unavailable<T>)) {
+        sender.sendSlice(cursor.partialCount() > 0 ? 0 : cursor.position());
+        sendNanos = stateThread.getNanos();
+        progressNanos = sendNanos;
+      } else if (!hasBacklog) {
         Thread.sleep(POLL_INTERVAL);
       }
     }
   }
 
-  /** Only the last message has a resume index. */
-  private void sendFullState(FullState<T> state, ServerCallStreamObserver<M> stream, ApiCall call) {
-    long copyBytes = getCapturedElementBytes() * state.elements().estimateSize();
-    try (state) {
+  /** Sends the full states of one watcher. Only the last message of each has a resume index. */
+  private final class StateSender implements AutoCloseable {
+    private final ServerCallStreamObserver<M> stream;
+    private final ApiCall call;
+    private final BitSet omittedIndexes = new BitSet();
+    private @Nullable FullState<T> state;
+    private Iterator<T> remaining = Collections.emptyIterator();
+    private long copyBytes;
+    private boolean isFirstMessage;
+    private boolean isSliced;
+
+    StateSender(ServerCallStreamObserver<M> stream, ApiCall call) {
+      this.stream = stream;
+      this.call = call;
+    }
+
+    boolean isActive() {
+      return state != null;
+    }
+
+    void startTransfer(FullState<T> next) {
+      // A watcher that is slower than the changes still gets a complete state, without them.
+      isSliced = !isActive();
+      close();
+      state = next;
+      copyBytes = getCapturedElementBytes() * next.elements().estimateSize();
       call.addBytes(copyBytes);
       Grant grant = call.getGrant();
-      Iterator<T> remaining =
+      remaining =
           Iterators.filter(
-              Spliterators.iterator(state.elements()), change -> isIncluded(change, grant));
-      boolean isFirst = true;
+              Spliterators.iterator(next.elements()), change -> isIncluded(change, grant));
+      isFirstMessage = true;
+    }
+
+    void omitElements(List<T> changes) {
+      if (isActive()) {
+        changes.forEach(change -> omittedIndexes.set(getElementIndex(change)));
+      }
+    }
+
+    /** {@code position} is that of the changes sent so far, or 0 within a log entry. */
+    void sendSlice(long position) {
+      StateTransfers.Transfer transfer = Objects.requireNonNull(state).transfer();
+      long endNanos = stateThread.getNanos() + TRANSFER_SLICE_NANOS;
       do {
-        StallTimeout.waitUntilReady(stream, stateThread::getNanos, state.transfer()::checkOpen);
-        List<T> changes = new ArrayList<>();
-        int weight = 0;
-        while (remaining.hasNext() && weight < MESSAGE_WEIGHT) {
-          changes.add(remaining.next());
-          weight += getWeight(changes.getLast());
-        }
+        StallTimeout.waitUntilReady(stream, stateThread::getNanos, transfer::checkOpen);
+        List<T> changes = readElements();
         stream.onNext(
-            encodeMessage(changes, isFirst, remaining.hasNext() ? 0 : state.position(), grant));
-        isFirst = false;
-      } while (remaining.hasNext() && !stream.isCancelled());
-    } finally {
-      call.addBytes(-copyBytes);
+            encodeMessage(
+                changes, isFirstMessage, remaining.hasNext() ? 0 : position, call.getGrant()));
+        isFirstMessage = false;
+      } while (remaining.hasNext()
+          && !stream.isCancelled()
+          && (!isSliced || stateThread.getNanos() - endNanos < 0));
+      if (!remaining.hasNext()) {
+        close();
+      }
+    }
+
+    private List<T> readElements() {
+      List<T> elements = new ArrayList<>();
+      for (int weight = 0; remaining.hasNext() && weight < MESSAGE_WEIGHT; ) {
+        T element = remaining.next();
+        if (!omittedIndexes.get(getElementIndex(element))) {
+          elements.add(element);
+          weight += getWeight(element);
+        }
+      }
+      return elements;
+    }
+
+    @Override
+    public void close() {
+      if (state != null) {
+        state.close();
+        state = null;
+        remaining = Collections.emptyIterator();
+        omittedIndexes.clear();
+        call.addBytes(-copyBytes);
+      }
     }
   }
 

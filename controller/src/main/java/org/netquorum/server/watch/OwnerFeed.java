@@ -108,6 +108,11 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
+  int getElementIndex(Change change) {
+    return change.switchIndex();
+  }
+
+  @Override
   Object decodeKey(int[] encodedChange) {
     return Change.decode(encodedChange).switchIndex();
   }

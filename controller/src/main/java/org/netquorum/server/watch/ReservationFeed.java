@@ -164,6 +164,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   @Override
+  int getElementIndex(Change change) {
+    return change.record().slot();
+  }
+
+  @Override
   int getWeight(Change change) {
     return 1
         + change.record().listHeldPaths().stream().mapToInt(path -> path.links().length).sum()

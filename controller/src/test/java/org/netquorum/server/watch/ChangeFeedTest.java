@@ -3,6 +3,7 @@ package org.netquorum.server.watch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
 import io.grpc.BindableService;
@@ -56,12 +57,15 @@ class ChangeFeedTest {
 
   private final List<Runnable> timers = new ArrayList<>();
 
+  private volatile long nowNanos;
+  private volatile Runnable onMessageEncoded = () -> {};
+
   private final Scheduler scheduler =
       Reflection.newProxy(
           Scheduler.class,
           (_, method, arguments) ->
               switch (method.getName()) {
-                case "getNanos" -> 0L;
+                case "getNanos" -> nowNanos;
                 case "execute" -> {
                   synchronized (this) {
                     ((Runnable) arguments[0]).run();
@@ -120,8 +124,13 @@ class ChangeFeedTest {
         }
 
         @Override
+        int getElementIndex(Integer epoch) {
+          return epoch % SWITCH_COUNT;
+        }
+
+        @Override
         Stream<Integer> captureState() {
-          throw new UnsupportedOperationException();
+          return IntStream.range(0, SWITCH_COUNT).boxed();
         }
 
         @Override
@@ -132,6 +141,7 @@ class ChangeFeedTest {
           for (int epoch : epochs) {
             events.addChanged(SwitchOwner.newBuilder().setSwitch(SWITCH_ID).setEpoch(epoch));
           }
+          onMessageEncoded.run();
           return events.build();
         }
       };
@@ -149,6 +159,33 @@ class ChangeFeedTest {
           assertEquals(List.of(), readEpochsThrough(watch, ENTRY_INDEX - 1));
           localIndex = ENTRY_INDEX;
           assertEquals(expectedEpochs, readEpochsThrough(watch, ENTRY_INDEX));
+        });
+  }
+
+  @Test
+  void slowTransferOfTheFullStateIncludesTheChangesAndOmitsWhatTheyReplace() throws Exception {
+    int lastEpoch = SWITCH_COUNT - 1;
+    onMessageEncoded =
+        () -> {
+          onMessageEncoded = () -> {};
+          nowNanos = TimeUnit.SECONDS.toNanos(1);
+          scheduler.execute(() -> {
+            feed.addChange(ENTRY_INDEX + 1, new int[] {SWITCH_COUNT});
+            feed.addChange(ENTRY_INDEX + 1, new int[] {SWITCH_COUNT + lastEpoch});
+            localIndex = ENTRY_INDEX + 1;
+          });
+        };
+    callServer(
+        createOwnerService(/* resumeIndex= */ 0),
+        channel -> {
+          Iterator<OwnerEvents> watch = watchOwners(channel);
+          OwnerEvents first = watch.next();
+          assertTrue(first.getReset());
+          assertEquals(0, first.getResumeIndex());
+          List<Integer> expectedEpochs =
+              new ArrayList<>(List.of(SWITCH_COUNT, SWITCH_COUNT + lastEpoch));
+          IntStream.range(first.getChangedCount(), lastEpoch).forEach(expectedEpochs::add);
+          assertEquals(expectedEpochs, readEpochsThrough(watch, ENTRY_INDEX + 1));
         });
   }
 
@@ -290,10 +327,14 @@ class ChangeFeedTest {
   }
 
   private BindableService createOwnerService() {
+    return createOwnerService(ENTRY_INDEX - 1);
+  }
+
+  private BindableService createOwnerService(long resumeIndex) {
     return new OwnershipServiceGrpc.OwnershipServiceImplBase() {
       @Override
       public void watchOwners(WatchOwnersRequest request, StreamObserver<OwnerEvents> observer) {
-        feed.startWatch(ENTRY_INDEX - 1, observer);
+        feed.startWatch(resumeIndex, observer);
       }
     };
   }

@@ -87,6 +87,11 @@ class StallTimeoutTest {
         }
 
         @Override
+        int getElementIndex(Integer epoch) {
+          return epoch;
+        }
+
+        @Override
         long getPositionOffset() {
           return 0;
         }
