@@ -253,3 +253,4 @@ This review did not rerun the deleted scripts.
 | `FinalStateCheck` | The rule count is exact. The audit lists the egress rules; one that no trace shows needs a `DOWN` reservation with its port, and must have no equal. Only the port of an Ethernet service is not compared |
 | `FinalAudit` | Reviewed: its wait cannot hide a lasting orphan, since the verdict needs equal listings and no ingress change around the dump. It now also waits for a connected switch without a master, whose counts stay constant |
 | `Convergence.hasFreeLabel` | Unchanged. Admission limits the paths of a link to its label count in both path forms, and `ExactAdmission` checks both sides of that limit |
+| Full tables on segments | `FullTableSegmentTest` adds full ends, a refusing transit switch and lost shared rules. It found no bug |

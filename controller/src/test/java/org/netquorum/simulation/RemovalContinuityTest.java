@@ -38,11 +38,6 @@ class RemovalContinuityTest extends ThreeRouteFixture {
         RemoveLinkRequest.newBuilder().setSwitch("a").setPort(1).build());
   }
 
-  private void limitTable(String id, int freeCount) {
-    var tables = getSwitch(id).getTables();
-    tables.model.setMaxRuleCount(tables.listAllRules().size() + freeCount);
-  }
-
   private PortGates getGates() {
     return deployment.getHost(1).getAssembly().getReservations().getGates();
   }

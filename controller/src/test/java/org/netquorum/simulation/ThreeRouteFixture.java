@@ -76,6 +76,12 @@ abstract class ThreeRouteFixture {
     return deployment.getDataPlane().getSwitch(deployment.getDataPlane().getSwitchIndex(id));
   }
 
+  /** Leaves {@code freeCount} entries besides those that the switch holds now. */
+  void limitTable(String id, int freeCount) {
+    var tables = getSwitch(id).getTables();
+    tables.model.setMaxRuleCount(tables.listAllRules().size() + freeCount);
+  }
+
   void recordLosses() {
     DataPlane dataPlane = deployment.getDataPlane();
     for (Reservation reservation : watched) {
