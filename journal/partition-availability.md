@@ -38,6 +38,7 @@ since a write with an unreachable endpoint leaves the window at once.
 
 **A bug that this exposed.** An interim owner has never read its switch's version, so a request with nested prefixes got `MATCH_CONFLICT` at a dead switch that supports them. The random simulation
 found it at once. Only a reachable switch now causes that refusal.
+That left a race, found by reading: details and state are two reports, and admission reads them from another thread. The support now has a third value, unknown, and only a description that an owner has read refuses.
 
 **Cost.** A partition of 1.2 to 3.7 s now makes the minority's standbys reconnect. A switch that finds the majority later changes its owner twice.
 

@@ -16,9 +16,7 @@ public interface SwitchObserver {
    */
   void onPortsRead(int switchIndex, long epoch, List<SwitchPort> ports, long requestNanos);
 
-  /**
-   * Directly precedes {@link #onPortsRead}. See {@link SwitchStateTable#supportsNestedPrefixes}.
-   */
+  /** Directly precedes {@link #onPortsRead}. See {@link NestedPrefixSupport}. */
   default void onDescriptionRead(int switchIndex, boolean supportsNestedPrefixes) {}
 
   /** A deleted port has the state {@code ABSENT}. */

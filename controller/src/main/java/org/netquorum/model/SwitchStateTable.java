@@ -49,11 +49,7 @@ public interface SwitchStateTable {
     return getConditions(switchIndex).containsKey(condition);
   }
 
-  /**
-   * Returns whether the switch last described itself as one without WRONG-55. False until its first
-   * report.
-   */
-  boolean supportsNestedPrefixes(int switchIndex);
+  NestedPrefixSupport getNestedPrefixSupport(int switchIndex);
 
   /** Returns a counter that increases after any value of this table changes. */
   long getChangeCount();

@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
@@ -75,7 +77,7 @@ class MatchConflictTest {
 
   @Test
   void affectedSwitchTakesNestedPrefixesOnlyWithTheAttribute() {
-    cluster.linkStates.supportsNestedPrefixes = false;
+    cluster.linkStates.nestedPrefixSupport = NestedPrefixSupport.UNSUPPORTED;
     cluster.await(reserve("subnet", SUBNET, STRICT));
     String message = assertConflict(reserve("host", HOST, OVERLAPPING));
     assertTrue(message.contains("\"subnet\"") && message.contains("WRONG-55"), message);
@@ -86,12 +88,24 @@ class MatchConflictTest {
     cluster.await(reserve("host", HOST, OVERLAPPING));
   }
 
+  /** The details of a new owner that lacks a connection arrive before its state report. */
+  @Test
+  void nestedPrefixesWaitForTheDescriptionOfTheSwitch() {
+    cluster.await(reserve("subnet", SUBNET, STRICT));
+    cluster.linkStates.nestedPrefixSupport = NestedPrefixSupport.UNKNOWN;
+    var reply = reserve("host", HOST, OVERLAPPING);
+    cluster.advanceMillis(100);
+    assertFalse(reply.isDone());
+    cluster.linkStates.nestedPrefixSupport = NestedPrefixSupport.SUPPORTED;
+    cluster.await(reply);
+  }
+
   @Test
   void storedOverlapKeepsWorkingAndIsReported() throws IOException {
     cluster.await(reserve("subnet", SUBNET, STRICT));
     cluster.await(reserve("host", HOST, OVERLAPPING));
     assertEquals(Optional.empty(), findProblem());
-    cluster.linkStates.supportsNestedPrefixes = false;
+    cluster.linkStates.nestedPrefixSupport = NestedPrefixSupport.UNSUPPORTED;
     cluster.reloadSnapshots();
     assertTrue(findProblem().orElseThrow().contains("(a, pairs: 1)"));
     for (DemandOptions options : List.of(STRICT, OVERLAPPING)) {

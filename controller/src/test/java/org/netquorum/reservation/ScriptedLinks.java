@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchState;
@@ -21,7 +22,7 @@ import org.netquorum.southbound.openflow.FlowKeyCodec;
  * names.
  */
 final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealth {
-  boolean supportsNestedPrefixes = true;
+  NestedPrefixSupport nestedPrefixSupport = NestedPrefixSupport.SUPPORTED;
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
   int staleSwitchIndex = -1;
@@ -148,8 +149,8 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   }
 
   @Override
-  public boolean supportsNestedPrefixes(int switchIndex) {
-    return supportsNestedPrefixes;
+  public NestedPrefixSupport getNestedPrefixSupport(int switchIndex) {
+    return nestedPrefixSupport;
   }
 
   @Override

@@ -15,7 +15,9 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 
-/** Paths with segments at undeclared table limits. {@link FullTableRecoveryTest} has per-hop ones. */
+/**
+ * Paths with segments at undeclared table limits. {@link FullTableRecoveryTest} has per-hop ones.
+ */
 class FullTableSegmentTest extends ThreeRouteFixture {
   private static final int PATH_COUNT = 4;
 

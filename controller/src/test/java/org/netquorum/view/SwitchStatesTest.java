@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
@@ -83,6 +84,17 @@ class SwitchStatesTest {
       assertEquals(SwitchState.STALE, states.getSwitchState(switchIndex));
       assertEquals(PortState.UNKNOWN, states.getPortState(switchIndex, 10));
     }
+  }
+
+  @Test
+  void ownerWithoutAConnectionReportsNoDescription() {
+    owner.onDescriptionRead(0, /* supportsNestedPrefixes= */ false);
+    cluster.connectOwner(0, 1);
+    network.runMillis(100);
+    assertEquals(NestedPrefixSupport.UNSUPPORTED, states.getNestedPrefixSupport(0));
+    cluster.getView(2).getObserver().onUnreachable(0, /* epoch= */ 100);
+    network.runMillis(100);
+    assertEquals(NestedPrefixSupport.UNKNOWN, states.getNestedPrefixSupport(0));
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DemandEdit;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
@@ -321,9 +322,9 @@ final class RequestRules {
     }
     for (Demand direction : demand.listDirections()) {
       if (demand.options().allowOverlap()
-          && !supportsNestedPrefixes(direction.source())
+          && getNestedPrefixSupport(direction.source()) != NestedPrefixSupport.SUPPORTED
           && state.findIdWithNestedPrefix(direction) != null) {
-        if (switchStates.getSwitchState(direction.source()) == SwitchState.REACHABLE) {
+        if (getNestedPrefixSupport(direction.source()) == NestedPrefixSupport.UNSUPPORTED) {
           return Outcome.NESTED_PREFIXES;
         }
         // No owner has read the switch's version. If the origin has found a path, one soon will.
@@ -346,9 +347,10 @@ final class RequestRules {
             pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));
   }
 
-  private boolean supportsNestedPrefixes(int switchIndex) {
-    return switchStates.supportsNestedPrefixes(switchIndex)
-        || state.getInventory().getSwitchAttributes(switchIndex).supportsOverlappingPrefixes();
+  private NestedPrefixSupport getNestedPrefixSupport(int switchIndex) {
+    return state.getInventory().getSwitchAttributes(switchIndex).supportsOverlappingPrefixes()
+        ? NestedPrefixSupport.SUPPORTED
+        : switchStates.getNestedPrefixSupport(switchIndex);
   }
 
   private static Resize createResize(Request request, ReservationRecord record) {

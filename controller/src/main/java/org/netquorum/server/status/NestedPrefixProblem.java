@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
 import java.util.Optional;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.ReplicaState;
@@ -27,7 +28,8 @@ public final class NestedPrefixProblem {
             .keySet()
             .intStream()
             .filter(index -> switchStates.getSwitchState(index) == SwitchState.REACHABLE)
-            .filter(index -> !switchStates.supportsNestedPrefixes(index))
+            .filter(index ->
+                switchStates.getNestedPrefixSupport(index) == NestedPrefixSupport.UNSUPPORTED)
             .filter(index -> !inventory.getSwitchAttributes(index).supportsOverlappingPrefixes())
             .sorted()
             .toArray();

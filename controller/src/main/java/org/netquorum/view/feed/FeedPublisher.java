@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.PortCounters;
 import org.netquorum.model.ProbeResult;
 import org.netquorum.model.SwitchCondition;
@@ -86,8 +87,8 @@ public final class FeedPublisher implements SwitchObserver {
 
   @Override
   public void onDescriptionRead(int switchIndex, boolean supportsNestedPrefixes) {
-    switches.computeIfAbsent(switchIndex, OwnedSwitch::new).supportsNestedPrefixes =
-        supportsNestedPrefixes;
+    switches.computeIfAbsent(switchIndex, OwnedSwitch::new).nestedPrefixSupport =
+        supportsNestedPrefixes ? NestedPrefixSupport.SUPPORTED : NestedPrefixSupport.UNSUPPORTED;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.PortState;
 import org.netquorum.model.ProbeResult;
 import org.netquorum.model.SwitchCondition;
@@ -31,7 +32,7 @@ final class OwnedSwitch {
   boolean excluded;
   boolean demoted;
   boolean overlapping;
-  boolean supportsNestedPrefixes;
+  NestedPrefixSupport nestedPrefixSupport = NestedPrefixSupport.UNKNOWN;
   long lastVerifiedNanos = ViewClock.NEVER;
 
   /** Of the probes. It rises in steps, so one late reply does not make the switch distant. */
@@ -143,7 +144,7 @@ final class OwnedSwitch {
     SwitchReport.Details details =
         SwitchDetails.encode(ports.values(), conditions).toBuilder()
             .setOverridingRules(overridingRules)
-            .setSupportsNestedPrefixes(supportsNestedPrefixes)
+            .setNestedPrefixSupport(nestedPrefixSupport.ordinal())
             .build();
     if (Objects.equals(details, reportedDetails)) {
       return null;

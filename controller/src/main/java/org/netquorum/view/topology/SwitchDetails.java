@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchPort;
@@ -23,25 +24,26 @@ import org.netquorum.view.wire.SwitchReport.PortRange;
  */
 public final class SwitchDetails {
   static final SwitchDetails EMPTY =
-      new SwitchDetails(
-          new PortRange[0], Map.of(), ByteString.EMPTY, /* supportsNestedPrefixes= */ false);
+      new SwitchDetails(new PortRange[0], Map.of(), ByteString.EMPTY, NestedPrefixSupport.UNKNOWN);
 
   private static final List<PortState> PORT_STATES = List.of(PortState.values());
   private static final List<SwitchCondition> CONDITIONS = List.of(SwitchCondition.values());
+  private static final List<NestedPrefixSupport> PREFIX_SUPPORTS =
+      List.of(NestedPrefixSupport.values());
   private static final PortRange ABSENT_RANGE =
       PortRange.newBuilder().setState(PORT_STATES.indexOf(PortState.ABSENT)).build();
 
   private final PortRange[] portRanges;
   private final Map<SwitchCondition, String> conditions;
   private final ByteString overridingRules;
-  private final boolean supportsNestedPrefixes;
+  private final NestedPrefixSupport nestedPrefixSupport;
 
   private SwitchDetails(
       PortRange[] portRanges,
       Map<SwitchCondition, String> conditions,
       ByteString overridingRules,
-      boolean supportsNestedPrefixes) {
-    this.supportsNestedPrefixes = supportsNestedPrefixes;
+      NestedPrefixSupport nestedPrefixSupport) {
+    this.nestedPrefixSupport = nestedPrefixSupport;
     this.overridingRules = overridingRules;
     this.portRanges = portRanges;
     this.conditions = Maps.immutableEnumMap(conditions);
@@ -77,11 +79,12 @@ public final class SwitchDetails {
       checkIndex("conditions", condition.getKey(), CONDITIONS.size());
       conditions.put(CONDITIONS.get(condition.getKey()), condition.getValue());
     }
+    checkIndex("nested_prefix_support", message.getNestedPrefixSupport(), PREFIX_SUPPORTS.size());
     return new SwitchDetails(
         message.getPortRangesList().toArray(PortRange[]::new),
         conditions,
         message.getOverridingRules(),
-        message.getSupportsNestedPrefixes());
+        PREFIX_SUPPORTS.get(message.getNestedPrefixSupport()));
   }
 
   /** Returns {@code UNKNOWN} for a port whose state is in the owner's link report. */
@@ -93,8 +96,8 @@ public final class SwitchDetails {
     return findRange(port).getSpeedMbps();
   }
 
-  boolean supportsNestedPrefixes() {
-    return supportsNestedPrefixes;
+  NestedPrefixSupport getNestedPrefixSupport() {
+    return nestedPrefixSupport;
   }
 
   Map<SwitchCondition, String> getConditions() {
@@ -111,7 +114,7 @@ public final class SwitchDetails {
         && Arrays.equals(portRanges, details.portRanges)
         && conditions.equals(details.conditions)
         && overridingRules.equals(details.overridingRules)
-        && supportsNestedPrefixes == details.supportsNestedPrefixes;
+        && nestedPrefixSupport == details.nestedPrefixSupport;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.NestedPrefixSupport;
 import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchState;
@@ -71,8 +72,8 @@ public final class SwitchTable implements SwitchStateTable {
   }
 
   @Override
-  public boolean supportsNestedPrefixes(int switchIndex) {
-    return getEntry(switchIndex).details().supportsNestedPrefixes();
+  public NestedPrefixSupport getNestedPrefixSupport(int switchIndex) {
+    return getEntry(switchIndex).details().getNestedPrefixSupport();
   }
 
   @Override
