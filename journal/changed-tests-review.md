@@ -254,3 +254,4 @@ This review did not rerun the deleted scripts.
 | `FinalAudit` | Reviewed: its wait cannot hide a lasting orphan, since the verdict needs equal listings and no ingress change around the dump. It now also waits for a connected switch without a master, whose counts stay constant |
 | `Convergence.hasFreeLabel` | Unchanged. Admission limits the paths of a link to its label count in both path forms, and `ExactAdmission` checks both sides of that limit |
 | Full tables on segments | `FullTableSegmentTest` adds full ends, a refusing transit switch and lost shared rules. It found no bug |
+| `Liveness` | Its operator runs `accept-disks` only if half of the disks are damaged *and* a status asks for it, so a wrong diagnosis now fails |

@@ -14,7 +14,7 @@ import org.netquorum.quorum.QuorumRules;
 /**
  * Once faults end, every member becomes ready and serves reads and writes. That needs an operator
  * only if exactly half of the members, or of the new ones during a change, have lost state to an
- * injected fault, and know it.
+ * injected fault, and the status says so.
  */
 final class Liveness {
   private static final long TIMEOUT_MILLIS = 30_000;
@@ -26,7 +26,9 @@ final class Liveness {
     for (long elapsedMillis = 0; elapsedMillis < TIMEOUT_MILLIS; elapsedMillis += RETRY_MILLIS) {
       // A supervisor restarts a process that learns only now that it was replaced.
       cluster.getControllers().forEach(SimulatedController::start);
-      if (elapsedMillis >= TIMEOUT_MILLIS / 2 && isHalfDamaged(cluster)) {
+      if (elapsedMillis >= TIMEOUT_MILLIS / 2
+          && isHalfDamaged(cluster)
+          && asksToAcceptDisks(cluster)) {
         for (SimulatedController controller : cluster.getControllers()) {
           var _ = controller.getAdministration().acceptDisks();
         }
@@ -119,6 +121,12 @@ final class Liveness {
                     isDamaged(member)
                         || !ConsensusInspector.getVoterIds(member.getLog()).equals(newestVoterIds))
                 .toList());
+  }
+
+  private static boolean asksToAcceptDisks(SimulatedCluster cluster) {
+    return cluster.getControllers().stream()
+        .map(controller -> controller.getAdministration().getStatus().noLeaderReason())
+        .anyMatch(reason -> reason.startsWith("too many disks have lost data"));
   }
 
   private static boolean isDamaged(SimulatedController controller) {
