@@ -53,3 +53,7 @@ The refusal stays reported, which is what admits restorations over unverified li
 | Withhold those and the sentinels (chosen) | 7 of 7 restored after an upgrade with an exactly full destination, in `FullTableRecoveryTest` |
 
 **What remains.** A new owner has seen no refusal, so it writes the static rules first. And admission takes no path through an overbooked transit switch, although the booked static rules are not on it.
+
+Both remainders are now expected failures of `FullTableRecoveryTest`. A new owner could withhold each missing static rule of an overbooked switch that still holds its drop rule.
+That was not built: a listing does not show whether a rule was refused or deleted by another writer, and a deleted handoff or segment entry rule would then stay away, which stops working traffic.
+The log would have to record the refusal beside the learned limit.

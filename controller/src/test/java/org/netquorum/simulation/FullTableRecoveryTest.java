@@ -3,6 +3,7 @@ package org.netquorum.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -179,13 +180,19 @@ class FullTableRecoveryTest {
 
   /** Restarts the controllers on a full table with the one static rule of release 0.3.0. */
   private void upgradeWithFullTable(String id) {
-    deployment.getHosts().forEach(ControllerHost::killProcess);
     var tables = getSwitch(id).getTables();
-    tables.listAllRules().stream()
-        .filter(SwitchTables::isStaticRule)
-        .forEach(rule -> tables.loseRule(rule.getKey()));
-    tables.putRule(Pipeline.createMplsDropRule(39_999));
-    shrinkTable(id, 0);
+    restartControllers(() -> {
+      tables.listAllRules().stream()
+          .filter(SwitchTables::isStaticRule)
+          .forEach(rule -> tables.loseRule(rule.getKey()));
+      tables.putRule(Pipeline.createMplsDropRule(39_999));
+      shrinkTable(id, 0);
+    });
+  }
+
+  private void restartControllers(Runnable whileStopped) {
+    deployment.getHosts().forEach(ControllerHost::killProcess);
+    whileStopped.run();
     deployment.getHosts().forEach(ControllerHost::startProcess);
     deployment.getEvents().runFor(5_000);
     deployment.getDataPlane().getSwitches().forEach(SimulatedSwitch::dialControllers);
@@ -213,6 +220,36 @@ class FullTableRecoveryTest {
     deployment.getEvents().runFor(15_000);
     assertTrue(
         getSwitch("b").getTables().listAllRules().contains(TestRules.PIPELINE.createHandoffRule()));
+  }
+
+  @Test
+  void newOwnerLeavesTheFreedEntriesOfADestinationToItsRestorations() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(7);
+    upgradeWithFullTable("b");
+    DataPlane dataPlane = deployment.getDataPlane();
+    dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, true);
+    deployment.getEvents().runFor(15_000);
+    restartControllers(() -> {});
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, false);
+    deployment.getEvents().runFor(10_000);
+    expectFailure("OUTAGE-80", "expected: <INSTALLED>", this::assertAllDeliverThroughY);
+  }
+
+  @Test
+  void transitSwitchWithoutItsStaticRulesTakesBackItsPaths() {
+    startCluster(/* isDeclared= */ false);
+    DataPlane dataPlane = deployment.getDataPlane();
+    dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(1_000);
+    reservePaths(4);
+    upgradeWithFullTable("y");
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, true);
+    deployment.getEvents().runFor(15_000);
+    dataPlane.setLinkCut(FIRST_LINK_OF_Y, false);
+    deployment.getEvents().runFor(10_000);
+    expectFailure("OUTAGE-80", "expected: <INSTALLED>", this::assertAllDeliverThroughY);
   }
 
   /** OUTAGE-80: the source holds what release 0.3.0 wrote, and has no further entry. */
