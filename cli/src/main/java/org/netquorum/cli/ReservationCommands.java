@@ -257,7 +257,7 @@ final class ReservationCommands {
         paramLabel = "TYPE",
         description =
             "none (the default), or standby, which also books and installs a disjoint path.")
-    private ProtectionType protection = ProtectionType.NONE;
+    private @Nullable ProtectionType protection;
 
     @Override
     Reservation sendRequest(NetquorumClient client) {
@@ -273,7 +273,6 @@ final class ReservationCommands {
               .setAllowOverlap(allowsOverlap)
               .setBidirectional(isBidirectional)
               .setDescription(description)
-              .setProtection(Protection.valueOf(protection.name()))
               .setWaitFor(waitOption.getState());
       Match match =
           Match.newBuilder()
@@ -288,6 +287,9 @@ final class ReservationCommands {
       }
       if (priority != null) {
         request.setPriority(priority);
+      }
+      if (protection != null) {
+        request.setProtection(Protection.valueOf(protection.name()));
       }
       if (payload != null) {
         request.setPayload(Payload.valueOf(payload.name()));
@@ -371,6 +373,11 @@ final class ReservationCommands {
     @Option(names = "--tenant", paramLabel = "NAME", description = "Only those of this tenant.")
     private String tenant = "";
 
+    @Option(
+        names = "--unprotected",
+        description = "Only those that lack the standby path that they ask for.")
+    private boolean isUnprotected;
+
     @Override
     int runCommand(NetquorumClient client, PrintWriter output) throws IOException {
       ListReservationsRequest request =
@@ -382,6 +389,7 @@ final class ReservationCommands {
               .setSwitch(switchId)
               .setPort(port)
               .setTenant(tenant)
+              .setUnprotected(isUnprotected)
               .build();
       if (printsJson()) {
         EncodedPage all = new EncodedPage(ListReservationsResponse.RESERVATIONS_FIELD_NUMBER);

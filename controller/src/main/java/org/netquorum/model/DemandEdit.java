@@ -44,8 +44,10 @@ public record DemandEdit(
                 options.tenant())));
   }
 
-  /** Returns whether the edit sets anything that a path must meet. */
+  /** Returns whether the edit sets anything that the paths must meet. */
   public boolean constrainsPath() {
-    return maxDelayMicros != null || exclusions != null;
+    return maxDelayMicros != null
+        || exclusions != null
+        || protection == DemandOptions.Protection.STANDBY;
   }
 }

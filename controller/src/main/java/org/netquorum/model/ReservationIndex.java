@@ -2,6 +2,7 @@ package org.netquorum.model;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public final class ReservationIndex {
   /** By slot: the ordinal of its state plus 1. */
   private byte[] states = ByteArrays.EMPTY_ARRAY;
 
+  /** See {@link EncodedRecord#lacksStandby}. */
+  private final BitSet unprotectedSlots = new BitSet();
+
   public ReservationIndex() {
     this(new SlotMultimap(), new SlotMultimap(), new SlotMultimap());
   }
@@ -43,6 +47,7 @@ public final class ReservationIndex {
     ReservationIndex copy =
         new ReservationIndex(slotsByLink.copy(), slotsBySource.copy(), slotsByDestination.copy());
     copy.states = states.clone();
+    copy.unprotectedSlots.or(unprotectedSlots);
     return copy;
   }
 
@@ -79,6 +84,14 @@ public final class ReservationIndex {
         && (state == null ? states[slot] != NO_STATE : states[slot] == encodeState(state));
   }
 
+  public boolean lacksStandby(int slot) {
+    return unprotectedSlots.get(slot);
+  }
+
+  public int countUnprotected() {
+    return unprotectedSlots.cardinality();
+  }
+
   /** Loads the entries of the parallel lists into the cache. The caller must keep the result. */
   public long prefetchLinks(IntArrayList links, IntArrayList slots) {
     return slotsByLink.prefetchBuckets(links, slots);
@@ -96,6 +109,9 @@ public final class ReservationIndex {
       int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     states = ByteArrays.grow(states, slot + 1);
     states[slot] = after == null ? NO_STATE : encodeState(after);
+    if (unprotectedSlots.get(slot) != (after != null && after.lacksStandby())) {
+      unprotectedSlots.flip(slot);
+    }
     if (before != null && after == null) {
       slotsBySource.removeSlot(before.getSource(), slot);
       slotsByDestination.removeSlot(before.getDestination(), slot);

@@ -132,7 +132,7 @@ public final class StandbyPlanner {
    */
   public List<Route> planProtection(LinkBookings bookings, ReservationRecord record) {
     PathVersion primary = Objects.requireNonNull(record.getCurrentPath());
-    Route pair = findBackgroundRoute(bookings, record, List.of(primary));
+    Route pair = findBackgroundRoute(bookings, record, primary);
     if (pair != null && Routes.isCurrentRoute(record, pair)) {
       return List.of();
     }
@@ -148,7 +148,7 @@ public final class StandbyPlanner {
 
   /** Returns the best pair for {@code record}, whatever its current paths, or nothing. */
   public List<Route> planBestPair(LinkBookings bookings, ReservationRecord record) {
-    Route pair = findBackgroundRoute(bookings, record, List.of());
+    Route pair = findBackgroundRoute(bookings, record, /* kept= */ null);
     return pair == null ? List.of() : List.of(pair);
   }
 
@@ -162,8 +162,12 @@ public final class StandbyPlanner {
         states);
   }
 
+  /**
+   * A stale or damped link is no reason to move the {@code kept} path, so its states are not
+   * tested.
+   */
   private @Nullable Route findBackgroundRoute(
-      LinkBookings bookings, ReservationRecord record, List<PathVersion> preferredPaths) {
+      LinkBookings bookings, ReservationRecord record, @Nullable PathVersion kept) {
     Demand demand = record.demand();
     if (!record.canAddPath()
         || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null
@@ -171,17 +175,26 @@ public final class StandbyPlanner {
         || bookings.isOverbooked(demand.destination())) {
       return null;
     }
-    PathRequirement path = PathRequirement.ofPair(record, record.bandwidthMbps(), preferredPaths);
+    PathRequirement path = PathRequirement.ofPair(record, record.bandwidthMbps(), List.of());
+    PairSearch search =
+        createAvoidingSearch(
+            bookings.getInventory(),
+            demand,
+            link -> bookings.canAddPath(link, path),
+            getStableStates(bookings, demand));
+    int[] partner = kept == null ? null : search.findPartner(kept.links());
+    if (kept != null && partner != null) {
+      return Routes.createRoute(kept.links(), partner);
+    }
     int[] checkCount = {0};
     return SearchBudget.<@Nullable Route>runWithinBudget(
-        () -> ++checkCount[0] > BACKGROUND_CHECK_COUNT,
-        () ->
-            toRoute(
-                findPair(
-                    bookings,
-                    path,
-                    link -> bookings.canAddPath(link, path),
-                    getStableStates(bookings, demand))));
+        () -> ++checkCount[0] > BACKGROUND_CHECK_COUNT, () -> toRoute(search.findPair()));
+  }
+
+  private PairSearch createAvoidingSearch(
+      Inventory inventory, Demand demand, IntPredicate fits, IntFunction<LinkState> states) {
+    IntPredicate isAvoided = avoidedSwitches.createLinkTest(inventory, demand.destination());
+    return createSearch(inventory, demand, isAvoided.negate().and(fits), states);
   }
 
   private @Nullable FoundPair findPair(
@@ -191,8 +204,7 @@ public final class StandbyPlanner {
       IntFunction<LinkState> states) {
     Inventory inventory = bookings.getInventory();
     Demand demand = path.demand();
-    IntPredicate isAvoided = avoidedSwitches.createLinkTest(inventory, demand.destination());
-    PairSearch search = createSearch(inventory, demand, isAvoided.negate().and(fits), states);
+    PairSearch search = createAvoidingSearch(inventory, demand, fits, states);
     for (PathVersion preferred : path.preferredPaths()) {
       // A path that stays needs no label or table entry.
       int[] partner =

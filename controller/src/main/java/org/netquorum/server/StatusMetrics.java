@@ -58,6 +58,7 @@ final class StatusMetrics {
           Map.entry("links_pending", ClusterStatus::getPendingLinkCount),
           Map.entry("reservations", ClusterStatus::getReservationCount),
           Map.entry("reservations_down", ClusterStatus::getDownReservationCount),
+          Map.entry("reservations_unprotected", ClusterStatus::getUnprotectedReservationCount),
           Map.entry("reservations_pending", ClusterStatus::getPendingReservationCount),
           Map.entry("view_age_seconds", status -> status.getViewAgeMs() / 1000));
 

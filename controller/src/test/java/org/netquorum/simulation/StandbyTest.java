@@ -30,6 +30,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.simulation.checker.BookedForwarding;
 
 /** The control plane of standby paths. A protected reservation reads as "axb+ayb". */
@@ -266,6 +267,38 @@ class StandbyTest extends ThreeRouteFixture {
         ReleaseRequest.newBuilder().setId("winner").build());
     deployment.getEvents().runFor(SETTLING_MILLIS);
     assertEquals(3, listReservations().getFirst().getStandbyPathCount());
+  }
+
+  /** By size alone, the plain reservation would be the victim. */
+  @Test
+  void idleStandbyIsPreemptedBeforeAnOnlyPath() {
+    startCluster();
+    watched.add(reserve(createProtected("r", 60, 4000).build()));
+    var onY =
+        createRequest("plain", 40, 4000).toBuilder()
+            .setExclude(Exclusions.newBuilder().addSwitches("x"));
+    watched.add(reserve(onY.build()));
+    reserve(onY.setId("winner").setPriority(1).build());
+    assertSettledPaths("axb");
+  }
+
+  @Test
+  void standbyGetsPerHopRulesAndSegmentsAsTheMtuOfItsLinkChanges() {
+    startCluster();
+    watched.add(reserve(createProtected("r", 10, 4000).build()));
+    for (int mtuBytes : new int[] {1504, 1530}) {
+      deployment
+          .getDataPlane()
+          .getCabling()
+          .setMtu(deployment.getDataPlane().getSourcePort(2 * FIRST_LINK_OF_Y), mtuBytes);
+      deployment.getEvents().runFor(TWO_MINUTES_MILLIS);
+      assertPaths("axb+ayb");
+      ReservationRecord record =
+          deployment.findLeader().orElseThrow().getAssembly().getReservations().getRecord(0);
+      assertEquals(
+          List.of(true, mtuBytes == 1530),
+          record.listCurrentPaths().stream().map(path -> path.segments() != null).toList());
+    }
   }
 
   @Test

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchState;
@@ -260,14 +259,14 @@ final class Preemptor {
 
   /** Returns the path of a protected {@code victim} that the winner does not need, or null. */
   private @Nullable Route findRemainingPath(ReservationRecord victim, VictimSelector selector) {
-    for (PathVersion path : victim.listCurrentPaths()) {
-      if (Arrays.stream(path.links()).noneMatch(link -> selector.isShortLink(victim, link))
-          && (path.equals(victim.getCurrentPath())
-              || searches.getPathSearch().areLinksUp(path.links()))) {
-        return Routes.createRoute(path.links());
-      }
-    }
-    return null;
+    return selector
+        .listSparedPaths(victim)
+        .filter(path ->
+            path.equals(victim.getCurrentPath())
+                || searches.getPathSearch().areLinksUp(path.links()))
+        .map(path -> Routes.createRoute(path.links()))
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {

@@ -6,12 +6,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -19,7 +23,8 @@ import org.netquorum.reservation.state.ReplicaState;
 
 /**
  * Selects the reservations that must leave the links of one path: the lowest priorities first, and
- * within one priority few and small ones. The path would not fit if any one of them stayed.
+ * within one priority those that keep a standby or primary path, and then few and small ones. The
+ * path would not fit if any one of them stayed.
  */
 final class VictimSelector {
   /** Bounds the decisions of one preemption. */
@@ -28,8 +33,11 @@ final class VictimSelector {
   /** The result of {@link #selectVictims} if the path fits without the victims. */
   static final int NO_LINK = -1;
 
-  /** A reservation that may be preempted, with the short links of its current paths. */
-  private record Candidate(int slot, int priority, long bandwidthMbps, IntList links) {}
+  /**
+   * A reservation that may be preempted, with the short links of its current paths. The highest
+   * {@code rank} goes first.
+   */
+  private record Candidate(int slot, int rank, long bandwidthMbps, IntList links) {}
 
   private static final Comparator<Candidate> BY_BANDWIDTH =
       Comparator.comparingLong(Candidate::bandwidthMbps).thenComparingInt(Candidate::slot);
@@ -65,8 +73,10 @@ final class VictimSelector {
       long mbps = path.bandwidthMbps() - bookings.getFreeMbps(link) + bookings.getHeldMbps(link);
       if (mbps > 0) {
         missingMbps.put(link, mbps);
-        state.getIndex().forEachOnLink(link, slot -> addRecord(link, slot));
       }
+    }
+    for (int link : missingMbps.keySet().toIntArray()) {
+      state.getIndex().forEachOnLink(link, slot -> addRecord(link, slot));
     }
     for (int link : missingMbps.keySet().toIntArray()) {
       if (!coverLink(link)) {
@@ -74,7 +84,7 @@ final class VictimSelector {
       }
     }
     // A later victim may cover the link of an earlier one too.
-    victims.sort(Comparator.comparingInt(Candidate::priority).thenComparing(BY_BANDWIDTH));
+    victims.sort(Comparator.comparingInt(Candidate::rank).thenComparing(BY_BANDWIDTH));
     victims.removeIf(this::trySpare);
     return NO_LINK;
   }
@@ -90,6 +100,13 @@ final class VictimSelector {
   boolean isShortLink(ReservationRecord victim, int link) {
     return missingMbps.containsKey(link)
         || (victim.isBidirectional() && missingMbps.containsKey(link ^ 1));
+  }
+
+  /** Returns the current paths of {@code victim} that have no short link, the primary one first. */
+  Stream<PathVersion> listSparedPaths(ReservationRecord victim) {
+    return victim.listCurrentPaths().stream()
+        .filter(
+            current -> Arrays.stream(current.links()).noneMatch(link -> isShortLink(victim, link)));
   }
 
   /** Only a confirmation frees bandwidth. */
@@ -115,11 +132,18 @@ final class VictimSelector {
                 slot,
                 _ ->
                     new Candidate(
-                        slot, record.getPriority(), record.getBandwidthMbps(), new IntArrayList()))
+                        slot, computeRank(record), record.getBandwidthMbps(), new IntArrayList()))
             .links()
             .add(link);
       }
     }
+  }
+
+  private int computeRank(EncodedRecord record) {
+    boolean keepsPath =
+        record.isLegActive(LegRole.FORWARD_STANDBY)
+            && listSparedPaths(record.decode()).findAny().isPresent();
+    return 2 * record.getPriority() + (keepsPath ? 1 : 0);
   }
 
   private boolean coverLink(int link) {
@@ -127,15 +151,14 @@ final class VictimSelector {
         candidatesBySlot.values().stream()
             .filter(candidate -> candidate.links().contains(link))
             .toList();
-    for (int priority :
-        onLink.stream().map(Candidate::priority).distinct().sorted().toList().reversed()) {
+    for (int rank : onLink.stream().map(Candidate::rank).distinct().sorted().toList().reversed()) {
       TreeSet<Candidate> remaining = new TreeSet<>(BY_BANDWIDTH);
-      onLink.stream().filter(candidate -> candidate.priority() == priority).forEach(remaining::add);
+      onLink.stream().filter(candidate -> candidate.rank() == rank).forEach(remaining::add);
       while (missingMbps.get(link) > 0
           && !remaining.isEmpty()
           && victims.size() < MAX_VICTIM_COUNT) {
         Candidate smallestSufficient =
-            remaining.ceiling(new Candidate(-1, priority, missingMbps.get(link), IntList.of()));
+            remaining.ceiling(new Candidate(-1, rank, missingMbps.get(link), IntList.of()));
         Candidate victim = smallestSufficient == null ? remaining.last() : smallestSufficient;
         remaining.remove(victim);
         candidatesBySlot.remove(victim.slot());

@@ -231,7 +231,7 @@ final class RefusalAnalysis {
     };
   }
 
-  private boolean needsStandby() {
+  boolean needsStandby() {
     return search.getRequirement().needsStandby();
   }
 

@@ -18,13 +18,19 @@ import org.netquorum.reservation.state.ReplicaState;
  * @param switchId empty selects all switches
  * @param port a port of that switch; 0 selects all
  * @param tenant a stored name; null selects all tenants
+ * @param isUnprotected whether it selects only reservations that lack the standby path that they
+ *     ask for
  */
 public record ReservationFilter(
-    ReservationIndex.@Nullable State state, String switchId, int port, @Nullable String tenant) {
+    ReservationIndex.@Nullable State state,
+    String switchId,
+    int port,
+    @Nullable String tenant,
+    boolean isUnprotected) {
   public static final ReservationFilter ALL = new ReservationFilter(null, "", 0);
 
   public ReservationFilter(ReservationIndex.@Nullable State state, String switchId, int port) {
-    this(state, switchId, port, null);
+    this(state, switchId, port, null, /* isUnprotected= */ false);
   }
 
   /**
@@ -32,7 +38,10 @@ public record ReservationFilter(
    * that the indexes select. Throws {@code NOT_FOUND} for an unknown switch or tenant.
    */
   public IntPredicate createSlotTest(ReplicaState replica) {
-    IntPredicate test = createTestOfAllTenants(replica);
+    IntPredicate test =
+        isUnprotected
+            ? createTestOfAllTenants(replica).and(replica.getIndex()::lacksStandby)
+            : createTestOfAllTenants(replica);
     if (tenant == null) {
       return test;
     }

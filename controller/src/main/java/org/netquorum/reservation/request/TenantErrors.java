@@ -64,21 +64,24 @@ final class TenantErrors {
   }
 
   /** Returns the refusal of a search with what the caller could ask for, but without its causes. */
-  static ApiException hideNetwork(ApiException error, WriteRequest request) {
+  static ApiException hideNetwork(ApiException error, WriteRequest request, boolean needsStandby) {
+    String paths = needsStandby ? "pair of disjoint paths" : "path";
     ErrorDetails details = error.getDetails().toBuilder().clearBlockingLinks().build();
     String id = "id \"" + request.getCallerId() + "\"";
     String message =
         switch (error.getReason()) {
           case NO_PATH ->
-              "no working path for %s meets max_delay_us%s"
+              "no working %s for %s meets max_delay_us%s"
                   .formatted(
+                      paths,
                       id,
                       details.hasMinDelayUs()
                           ? "; the shortest has delay_us " + details.getMinDelayUs()
                           : "");
           case NO_CAPACITY ->
-              "no path for %s within max_delay_us has the capacity%s"
+              "no %s for %s within max_delay_us has the capacity%s"
                   .formatted(
+                      paths,
                       id,
                       details.hasMaxBandwidthMbps()
                           ? "; at most " + details.getMaxBandwidthMbps() + " Mbit/s fit"

@@ -504,7 +504,9 @@ final class Write implements ProposalTracker.Proposer {
         .thenAccept(error ->
             reply.sendRefusal(
                 state.getLastIndex(),
-                request.grant().seesNetwork() ? error : TenantErrors.hideNetwork(error, request)));
+                request.grant().seesNetwork()
+                    ? error
+                    : TenantErrors.hideNetwork(error, request, analysis.needsStandby())));
   }
 
   // FAILED

@@ -146,7 +146,8 @@ final class RequestParser {
         request.getPort(),
         request.getTenant().isEmpty()
             ? grant.tenant()
-            : Arguments.parseIncludedTenant("tenant", request.getTenant(), grant));
+            : Arguments.parseIncludedTenant("tenant", request.getTenant(), grant),
+        request.getUnprotected());
   }
 
   static void checkSwitchFilter(String switchId, int port) {

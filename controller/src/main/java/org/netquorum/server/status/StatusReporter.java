@@ -119,6 +119,7 @@ public final class StatusReporter {
             .setUnreachableSwitchCount(scan.getCount(NetworkFault.SWITCH_UNREACHABLE))
             .setReservationCount(counts.total())
             .setDownReservationCount(counts.down())
+            .setUnprotectedReservationCount(reservations.getIndex().countUnprotected())
             .setPendingReservationCount(counts.unconfirmed())
             .setViewAgeMs(getViewAgeMillis(scan));
     for (Member member : quorum.listMembers()) {
@@ -201,6 +202,10 @@ public final class StatusReporter {
         status,
         status.getDownReservationCount(),
         "reservations that are DOWN, waiting for a repair or for capacity");
+    addCount(
+        status,
+        status.getUnprotectedReservationCount(),
+        "reservations without the standby path that they ask for (\"netquorum list --unprotected\")");
     status.addAllProblems(southbound.getProblems());
     NestedPrefixProblem.findProblem(reservations.getState(), view.getSwitchStates())
         .ifPresent(status::addProblems);
