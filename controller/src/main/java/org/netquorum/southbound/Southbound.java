@@ -35,6 +35,7 @@ import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
+import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.VisibilityTracker;
@@ -99,6 +100,7 @@ public final class Southbound {
     SwitchContext context =
         new SwitchContext(
             switchScheduler,
+            new TimeSlicedExecutor(switchScheduler),
             reservations::getInventory,
             owners::getFirstMeterId,
             owners::getLowestMeterId,

@@ -15,6 +15,7 @@ import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TableLimitListener;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.VisibilityTracker;
@@ -28,6 +29,7 @@ import org.netquorum.southbound.session.FencingReads;
 /** The collaborators that all switches share, each callable on the switch thread. */
 public record SwitchContext(
     Scheduler scheduler,
+    TimeSlicedExecutor ruleTasks,
     Supplier<Inventory> inventory,
     IntSupplier firstMeterId,
     IntSupplier lowestMeterId,

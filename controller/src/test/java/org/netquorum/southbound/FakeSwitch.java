@@ -284,6 +284,7 @@ public final class FakeSwitch implements SwitchTables.Device {
     Role role = Role.EQUAL;
     boolean mutedAsSlave;
     int echoCount;
+    int writeCount;
     private final long epochAtConnect = fixture.getVisibleEpoch(index);
     private final int sourcePort = ++connectionCount;
     private List<Sent> buffered = new ArrayList<>();
@@ -314,6 +315,7 @@ public final class FakeSwitch implements SwitchTables.Device {
     @Override
     public void flush() {
       List<Sent> messages = buffered;
+      writeCount += messages.isEmpty() ? 0 : 1;
       buffered = new ArrayList<>();
       fixture.events.schedule(
           MILLISECOND,

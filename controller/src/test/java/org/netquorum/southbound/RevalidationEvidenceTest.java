@@ -172,7 +172,7 @@ class RevalidationEvidenceTest {
   }
 
   @Test
-  void quietSwitchGetsItsLastReplacementInPlaceOfAnEcho() {
+  void quietSwitchGetsItsReplacementsInPlaceOfAnEcho() {
     fixture.reserve(null, 1, 0, 1);
     fixture.events.runFor(3000);
     var connection = source.findConnection(fixture.getController(1));
@@ -180,10 +180,24 @@ class RevalidationEvidenceTest {
     installPath();
     int echoCount = connection.echoCount;
     fixture.events.runFor(20);
-    assertEquals(sentinelCount - 1, listSentinels(source).size());
+    assertEquals(sentinelCount - 2, listSentinels(source).size());
     fixture.events.runFor(150);
     assertEquals(sentinelCount, listSentinels(source).size());
     assertEquals(echoCount, connection.echoCount);
+  }
+
+  @Test
+  void quietSwitchGetsOneWriteEachForTheMeterTheRuleAndTwoRounds() {
+    var connection = source.findConnection(fixture.getController(1));
+    fixture.getController(1).probeExtensionNanos = 140_000_000;
+    for (int echoCount = connection.echoCount; connection.echoCount == echoCount; ) {
+      fixture.events.runFor(1);
+    }
+    int writeCount = connection.writeCount;
+    installPath();
+    assertEquals(writeCount + 4, connection.writeCount);
+    fixture.events.runFor(3000);
+    assertEquals(QUIET_COUNT, listSentinels(source).size());
   }
 
   @Test

@@ -11,4 +11,10 @@ public interface FlowCache {
    * the call. They may be dropped when the switch is listed again or disconnects.
    */
   void runWhenRevalidated(Runnable task);
+
+  /**
+   * The reply to the barrier that was just buffered will add a task. The first request for its
+   * evidence can then share that write.
+   */
+  default void prepareRevalidation() {}
 }

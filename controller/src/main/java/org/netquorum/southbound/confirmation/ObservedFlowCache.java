@@ -6,7 +6,7 @@ import org.netquorum.runtime.Scheduler;
 
 /**
  * Waits for evidence that Open vSwitch has revalidated its flow cache. A task needs three signals,
- * each requested after the previous one has arrived:
+ * the first requested behind its change, and each other after the previous one has arrived:
  *
  * <ol>
  *   <li>The end of a main loop iteration, after which every new round uses the changed tables. The
@@ -30,6 +30,7 @@ public final class ObservedFlowCache implements FlowCache {
   // Tasks are numbered from 1. Each field is the last task that has reached a stage.
   private long lastAdded;
   private long lastLoopEndRequested;
+  private long lastCoveredByLoopEnd;
   private long lastPastLoopEnd;
   private long lastPastFirstRound;
   private long lastInFallback;
@@ -64,6 +65,13 @@ public final class ObservedFlowCache implements FlowCache {
     }
   }
 
+  @Override
+  public void prepareRevalidation() {
+    if (mayRequestLoopEnd() && signals.isAvailable()) {
+      requestLoopEnd();
+    }
+  }
+
   private void delegateTasks() {
     if (lastInFallback < lastAdded) {
       long awaited = lastAdded;
@@ -80,14 +88,10 @@ public final class ObservedFlowCache implements FlowCache {
       delegateTasks();
       return;
     }
-    boolean hasTaskPastLoopEnd = lastPastLoopEnd > lastCompleted;
-    if (!awaitsLoopEnd
-        && lastLoopEndRequested < lastAdded
-        && (!hasTaskPastLoopEnd
-            || scheduler.getNanos() - loopEndRequestNanos >= MIN_LOOP_END_INTERVAL_NANOS)) {
+    if (lastLoopEndRequested < lastAdded && mayRequestLoopEnd()) {
       requestLoopEnd();
     }
-    if (!awaitsRoundEnd && !isRequestScheduled && (hasTaskPastLoopEnd || !awaitsLoopEnd)) {
+    if (!awaitsRoundEnd && !isRequestScheduled && (hasTaskPastLoopEnd() || !awaitsLoopEnd)) {
       long delayNanos = signals.getRoundEndDelayNanos();
       if (delayNanos <= 0) {
         requestRoundEnd();
@@ -103,18 +107,35 @@ public final class ObservedFlowCache implements FlowCache {
     }
   }
 
+  private boolean hasTaskPastLoopEnd() {
+    return lastPastLoopEnd > lastCompleted;
+  }
+
+  private boolean mayRequestLoopEnd() {
+    return !awaitsLoopEnd
+        && (!hasTaskPastLoopEnd()
+            || scheduler.getNanos() - loopEndRequestNanos >= MIN_LOOP_END_INTERVAL_NANOS);
+  }
+
   private void requestLoopEnd() {
-    long added = lastAdded;
-    lastLoopEndRequested = added;
+    coverTasksByLoopEnd();
     loopEndRequestNanos = scheduler.getNanos();
     awaitsLoopEnd =
-        signals.tryRequestLoopEnd(isObserved -> {
-          awaitsLoopEnd = false;
-          if (isObserved) {
-            lastPastLoopEnd = Math.max(lastPastLoopEnd, added);
-          }
-          requestSignals();
-        });
+        signals.tryRequestLoopEnd(
+            this::coverTasksByLoopEnd,
+            isObserved -> {
+              awaitsLoopEnd = false;
+              if (isObserved) {
+                lastPastLoopEnd = Math.max(lastPastLoopEnd, lastCoveredByLoopEnd);
+              }
+              requestSignals();
+            });
+  }
+
+  /** Until a loop end starts, each task is for changes that precede it in the connection. */
+  private void coverTasksByLoopEnd() {
+    lastCoveredByLoopEnd = lastAdded;
+    lastLoopEndRequested = lastAdded;
   }
 
   private void requestRoundEnd() {

@@ -16,8 +16,10 @@ public interface RevalidationSignals {
 
   /**
    * Requests the end of the main loop iteration that executes this request, if that is possible.
+   * {@code startListener} runs after the replies to all earlier barriers, and before those to later
+   * ones.
    */
-  boolean tryRequestLoopEnd(Listener listener);
+  boolean tryRequestLoopEnd(Runnable startListener, Listener listener);
 
   /** Returns the time until {@link #requestRoundEnd} may be called; 0 or less if it may now. */
   long getRoundEndDelayNanos();

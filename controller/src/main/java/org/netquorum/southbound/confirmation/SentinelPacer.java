@@ -25,8 +25,8 @@ final class SentinelPacer {
     useNanos.enqueue(nowNanos);
   }
 
-  /** Returns the number of sentinels that the recent rate demands beyond the minimum. */
-  int computeExtraCount(long nowNanos) {
+  /** Returns the number of sentinels that the recent rate demands. */
+  int computeDemandedCount(long nowNanos) {
     return SENTINELS_PER_RECENT_USE * countRecentUses(nowNanos);
   }
 

@@ -3,8 +3,8 @@ package org.netquorum.southbound.confirmation;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +75,13 @@ public final class SentinelPool implements RevalidationSignals {
     boolean isReady() {
       return isHeld && !isChanging;
     }
+
+    /** Among adopted sentinels, the earlier owner's cookies give the order of their ages. */
+    boolean isOlderThan(Sentinel other) {
+      return idleSinceNanos == other.idleSinceNanos
+          ? revision < other.revision
+          : idleSinceNanos - other.idleSinceNanos < 0;
+    }
   }
 
   private record Addition(int xid, Sentinel sentinel, long revision) {}
@@ -95,6 +102,8 @@ public final class SentinelPool implements RevalidationSignals {
   private final ArrayDeque<Batch> batches = new ArrayDeque<>(0);
   private List<Addition> openBatch = new ArrayList<>(0);
   private @Nullable Sentinel expiringSentinel;
+  private Runnable loopEndStartListener = () -> {};
+  private int loopEndBarrierXid;
   private long lastRevision;
   private long pauseEndNanos;
   private boolean refusesAdditions;
@@ -154,12 +163,22 @@ public final class SentinelPool implements RevalidationSignals {
    * Adds and deletes sentinels for the recent rate and the budget. The pool keeps its peak size.
    */
   public void updateSentinels() {
-    if (!isOpen || entries.getBudget() == settledBudget) {
-      return;
+    if (isOpen && entries.getBudget() != settledBudget && sendPoolChanges()) {
+      endBatch();
     }
+  }
+
+  private int computeTargetCount() {
+    return Math.min(
+        entries.getBudget() - 1,
+        Math.max(SentinelBudget.MIN_COUNT - 1, pacer.computeDemandedCount(scheduler.getNanos())));
+  }
+
+  /** Returns whether any command lacks its barrier. */
+  private boolean sendPoolChanges() {
     long nowNanos = scheduler.getNanos();
     int maxCount = Math.max(0, entries.getBudget() - 1);
-    growTo(Math.min(maxCount, SentinelBudget.MIN_COUNT - 1 + pacer.computeExtraCount(nowNanos)));
+    growTo(computeTargetCount());
     boolean hasDeletion = false;
     while (sentinels.size() > maxCount && !sentinels.getLast().isChanging) {
       Sentinel surplus = sentinels.removeLast();
@@ -181,9 +200,7 @@ public final class SentinelPool implements RevalidationSignals {
       }
     }
     settledBudget = isSettled && !hasDeletion && openBatch.isEmpty() ? entries.getBudget() : -1;
-    if (hasDeletion || !openBatch.isEmpty()) {
-      endBatch();
-    }
+    return hasDeletion || !openBatch.isEmpty();
   }
 
   /** Returns the free entries that no addition in flight takes. */
@@ -246,14 +263,16 @@ public final class SentinelPool implements RevalidationSignals {
   }
 
   @Override
-  public boolean tryRequestLoopEnd(Listener listener) {
+  public boolean tryRequestLoopEnd(Runnable startListener, Listener listener) {
     if (publishCounts() <= 0) {
       return false;
     }
     loopEndSentinel.listener = listener;
     sendAddition(loopEndSentinel);
-    session.send(Request.BARRIER);
+    loopEndStartListener = startListener;
+    loopEndBarrierXid = session.send(Request.BARRIER);
     session.send(new DeleteRule(createRule(loopEndSentinel).getKey()));
+    sendPoolChanges();
     endBatch();
     return true;
   }
@@ -275,24 +294,31 @@ public final class SentinelPool implements RevalidationSignals {
 
   @Override
   public void requestRoundEnd(Listener listener) {
-    // Among adopted sentinels, the earlier owner's cookies give the order of their ages.
-    Sentinel oldest =
-        sentinels.stream()
-            .filter(Sentinel::isReady)
-            .min(
-                Comparator.<Sentinel>comparingLong(each -> each.idleSinceNanos - pauseEndNanos)
-                    .thenComparingLong(each -> each.revision))
-            .orElseThrow();
+    Sentinel oldest = null;
+    for (Sentinel sentinel : sentinels) {
+      if (sentinel.isReady() && (oldest == null || sentinel.isOlderThan(oldest))) {
+        oldest = sentinel;
+      }
+    }
+    Objects.requireNonNull(oldest);
     expiringSentinel = oldest;
     oldest.listener = listener;
     pacer.recordUse(scheduler.getNanos());
     sendAddition(oldest);
-    updateSentinels();
+    if (hasReadyMajority() && sentinels.size() >= computeTargetCount()) {
+      // The report answers this request. A barrier follows only with the next batch or probe.
+      session.flush();
+    } else {
+      updateSentinels();
+    }
   }
 
   /** A reply also completes the earlier batches, whose replies the switch may have lost. */
   public void onBarrierReply(int xid) {
-    if (batches.isEmpty() || batches.stream().noneMatch(batch -> batch.barrierXid() == xid)) {
+    if (xid == loopEndBarrierXid && loopEndSentinel.listener != null) {
+      loopEndStartListener.run();
+    }
+    if (!hasBatch(xid)) {
       return;
     }
     Batch batch;
@@ -302,6 +328,15 @@ public final class SentinelPool implements RevalidationSignals {
     } while (batch.barrierXid() != xid);
     monitor.onBarrierAnswered(batch.sentNanos());
     publishCounts();
+  }
+
+  private boolean hasBatch(int barrierXid) {
+    for (Batch batch : batches) {
+      if (batch.barrierXid() == barrierXid) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void confirmAddition(Addition addition) {
@@ -336,8 +371,8 @@ public final class SentinelPool implements RevalidationSignals {
 
   public void onError(int xid) {
     Addition refused =
-        batches.stream()
-            .flatMap(batch -> batch.additions().stream())
+        Stream.concat(
+                batches.stream().flatMap(batch -> batch.additions().stream()), openBatch.stream())
             .filter(addition -> addition.xid() == xid)
             .findAny()
             .orElse(null);
@@ -372,7 +407,7 @@ public final class SentinelPool implements RevalidationSignals {
       listener.onCompleted(isObserved);
     }
     if (isObserved && hasReadyMajority()) {
-      // The replacement goes with the next request or probe, which saves a round trip.
+      // The replacement goes with the next loop end or probe, which saves a round trip.
       publishCounts();
     } else {
       updateSentinels();

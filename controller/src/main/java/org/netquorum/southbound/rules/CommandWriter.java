@@ -68,6 +68,10 @@ public final class CommandWriter {
   private final CommandWindow window = new CommandWindow();
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private List<SentCommand> openBatch = new ArrayList<>();
+
+  /** Whether a change of the open batch needs it. */
+  private boolean needsRevalidation;
+
   private int inFlightCount;
 
   /** Since the last barrier reply or timeout. Ticks leave out the pauses of this process. */
@@ -115,6 +119,7 @@ public final class CommandWriter {
     }
     SentCommand sent = new SentCommand(entry, change, isAwaited);
     sent.isInspection = MeterInspector.getChangedMeterId(change.command()) != 0;
+    needsRevalidation |= entry.needsRevalidation(change);
     addToBatch(sent);
   }
 
@@ -150,7 +155,12 @@ public final class CommandWriter {
 
   void endBatch(boolean hasBacklog) {
     long nowNanos = scheduler.getNanos();
-    int xid = session.sendNow(ControllerMessage.Request.BARRIER);
+    int xid = session.send(ControllerMessage.Request.BARRIER);
+    if (needsRevalidation) {
+      needsRevalidation = false;
+      owned.getRules().prepareRevalidation();
+    }
+    session.flush();
     batches.add(new Batch(xid, nowNanos, openBatch, hasBacklog));
     openBatch = new ArrayList<>();
     monitor.onBarrierSent(nowNanos);

@@ -373,6 +373,11 @@ final class IngressEntry extends RuleEntry {
   }
 
   @Override
+  boolean needsRevalidation(TableChange change) {
+    return change.step() != Step.METER;
+  }
+
+  @Override
   void onSent(TableChange change) {
     super.onSent(change);
     isDeleting = change.entryDelta() < 0 && getSupersededRule() == null;
@@ -387,7 +392,7 @@ final class IngressEntry extends RuleEntry {
           getContext().scheduler().getNanos(),
           table.getMeters().getRate(modify.meterId()),
           modify.burstKilobits());
-    } else if (change.step() != Step.METER) {
+    } else if (needsRevalidation(change)) {
       changeNumber = table.getRevalidations().recordChange();
     }
     super.onSucceeded(change);

@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.TableKind;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.rules.CommandWriter.Batch;
 import org.netquorum.southbound.rules.CommandWriter.SentCommand;
@@ -45,6 +46,7 @@ public final class Reconciler {
   private static final int BACKGROUND_DIVISOR = 4;
 
   private final Scheduler scheduler;
+  private final TimeSlicedExecutor ruleTasks;
   private final OwnedSwitch owned;
   private final CommandWriter writer;
   private final TableOccupancy rules;
@@ -75,6 +77,7 @@ public final class Reconciler {
   private long awaitedDueNanos;
   private boolean isTurnOfRequests;
   private boolean isFlushScheduled;
+  private boolean isFlushInForeground;
   private boolean hasWrittenDifference;
   private boolean isOpen;
 
@@ -82,6 +85,7 @@ public final class Reconciler {
     this.owned = owned;
     this.writer = writer;
     scheduler = owned.getRules().getContext().scheduler();
+    ruleTasks = owned.getRules().getContext().ruleTasks();
     backlogDetector = new BacklogDetector(owned);
     refusals =
         new RefusalTracker(
@@ -180,6 +184,7 @@ public final class Reconciler {
   void promoteEntry(TableEntry entry) {
     if (entry.stage == Stage.QUEUED && phase == EntryPriority.NEW) {
       requested.add(entry);
+      scheduleFlush();
     }
   }
 
@@ -215,10 +220,13 @@ public final class Reconciler {
     return true;
   }
 
+  /** A flush for a client's write overtakes those of other switches for background moves. */
   private void scheduleFlush() {
-    if (!isFlushScheduled) {
+    boolean isForeground = !requested.isEmpty();
+    if (!isFlushScheduled || (isForeground && !isFlushInForeground)) {
       isFlushScheduled = true;
-      scheduler.execute(flushTask);
+      isFlushInForeground = isForeground;
+      ruleTasks.execute(flushTask, isForeground);
     }
   }
 

@@ -445,6 +445,10 @@ public final class RuleTable {
     runWhenRevalidated(getAttachment().reconciler().holdMeterDeletion(entry));
   }
 
+  void prepareRevalidation() {
+    getAttachment().cache().prepareRevalidation();
+  }
+
   void runWhenRevalidated(Runnable task) {
     getAttachment().cache().runWhenRevalidated(task);
   }

@@ -86,6 +86,11 @@ abstract class TableEntry {
    */
   abstract @Nullable TableChange findNextChange();
 
+  /** Returns whether a task waits for the flow cache once {@code change} has succeeded. */
+  boolean needsRevalidation(TableChange change) {
+    return false;
+  }
+
   void onSent(TableChange change) {}
 
   abstract void onSucceeded(TableChange change);

@@ -43,7 +43,13 @@ final class CounterRefresher {
     }
     pendingCount++;
     long startNanos = scheduler.getNanos();
-    session.sendNow(EMPTY_DELETION);
+    session.send(EMPTY_DELETION);
+    session.bufferRequest(ControllerMessage.Request.BARRIER, _ -> awaitRevalidation(startNanos));
+    cache.prepareRevalidation();
+    session.flush();
+  }
+
+  private void awaitRevalidation(long startNanos) {
     cache.runWhenRevalidated(() -> {
       pendingCount--;
       refreshedNanos = startNanos;

@@ -193,6 +193,7 @@ final class MasterSession {
 
   /** Returns the time until which ticks may be skipped. */
   long tick(long nowNanos, int elapsedTicks) {
+    session.cork();
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
     if (writer != null && reconciler != null && sentinels != null) {
       sentinels.updateSentinels();
@@ -212,6 +213,7 @@ final class MasterSession {
     }
     long nextProbeNanos =
         monitor.tick(nowNanos, elapsedTicks, commandCount, state != State.REQUESTING_ROLE);
+    session.uncork();
     return isReconciled() ? nextProbeNanos : nowNanos;
   }
 

@@ -209,10 +209,12 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   /**
    * A barrier waits behind rule changes, which an echo may overtake. It therefore replaces the echo
-   * only by its reply, for which an echo that has just become due waits one tick.
+   * only by its reply, for which an echo that has just become due waits one tick. It replaces no
+   * statistics request.
    */
   public void onBarrierSent(long nowNanos) {
     if (isProbeDue(nowNanos)
+        && !observer.isLoadPolled(switchIndex)
         && nowNanos - lastProbeNanos < getProbePeriodNanos() + OwnedSwitches.TICK_NANOS) {
       nextProbeNanos = nowNanos + OwnedSwitches.TICK_NANOS / 2;
     }

@@ -68,6 +68,8 @@ public final class SwitchSession implements SwitchConnection.Handler {
   private int slaveRequestXid;
   private int idleSeconds;
   private int portEventCount;
+  private boolean isCorked;
+  private boolean isFlushDeferred;
 
   SwitchSession(SwitchConnection connection, SessionRegistry registry) {
     this.connection = connection;
@@ -87,12 +89,27 @@ public final class SwitchSession implements SwitchConnection.Handler {
 
   public int sendNow(ControllerMessage message) {
     int xid = send(message);
-    connection.flush();
+    flush();
     return xid;
   }
 
-  void flush() {
-    connection.flush();
+  public void flush() {
+    isFlushDeferred = isCorked;
+    if (!isCorked) {
+      connection.flush();
+    }
+  }
+
+  /** All messages until {@link #uncork} share one write. */
+  void cork() {
+    isCorked = true;
+  }
+
+  void uncork() {
+    isCorked = false;
+    if (isFlushDeferred) {
+      flush();
+    }
   }
 
   /** Sends {@code request}, and closes the connection if its reply stays incomplete. */
@@ -106,7 +123,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   public int sendRequest(
       ControllerMessage request, @Nullable Consumer<SwitchMessage> replyHandler) {
     int xid = bufferRequest(request, replyHandler);
-    connection.flush();
+    flush();
     return xid;
   }
 
