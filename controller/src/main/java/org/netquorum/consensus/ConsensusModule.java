@@ -80,9 +80,9 @@ public final class ConsensusModule implements ReplicatedLog {
     consensusMailbox.execute(() -> core.start(recovery));
   }
 
-  /** Returns the minimum time between two batches of the log. */
+  /** Returns the shortest time between two batches of the log, whatever the round trips. */
   public long getBatchIntervalNanos() {
-    return Timing.getBatchIntervalNanos(getMembers().size());
+    return Timing.getMinBatchIntervalNanos(getMembers().size());
   }
 
   /** Returns the log for the thread {@code admissionThread}. Called once, before {@link #start}. */

@@ -53,6 +53,12 @@ public final class PeerRegistry {
   /** The peers that had another history, until they have rejoined or were removed. */
   private final BitSet forkedIds = new BitSet();
 
+  /** The peers that have ever had a duplicate process. */
+  private final BitSet duplicatedIds = new BitSet();
+
+  /** The peers whose last announcement named a forked or a duplicated controller. */
+  private final BitSet alarmingIds = new BitSet();
+
   private List<Member> previousMembers = List.of();
   private long tickCount;
 
@@ -100,6 +106,8 @@ public final class PeerRegistry {
     peer.reachableUntilTick = tickCount + Timing.DISCOVERY_TICKS;
     if (message.hasAnnouncement()) {
       peer.announcement = message.getAnnouncement();
+      alarmingIds.set(
+          id, peer.announcement.getForkedIdsCount() + peer.announcement.getDuplicateIdsCount() > 0);
       if (!hasSameFloor(peer)) {
         dueIds.set(id);
       }
@@ -191,7 +199,7 @@ public final class PeerRegistry {
   }
 
   private List<Integer> listForkedIds() {
-    return forkedIds.stream().boxed().toList();
+    return forkedIds.isEmpty() ? List.of() : forkedIds.stream().boxed().toList();
   }
 
   /** Returns the forked controllers that this controller or an agreeing peer has found. */
@@ -207,17 +215,21 @@ public final class PeerRegistry {
   private List<Integer> mergeAnnouncedIds(
       List<Integer> localIds, Function<Announcement, List<Integer>> field) {
     Set<Integer> ids = new TreeSet<>(localIds);
-    IntStream.rangeClosed(1, Member.MAX_ID)
-        .filter(id -> isAgreeing(id) && filter.isAdmitted(id))
-        .forEach(id -> ids.addAll(field.apply(peers[id].announcement)));
-    return List.copyOf(ids);
+    for (int id = alarmingIds.nextSetBit(0); id >= 0; id = alarmingIds.nextSetBit(id + 1)) {
+      if (isAgreeing(id) && filter.isAdmitted(id)) {
+        ids.addAll(field.apply(peers[id].announcement));
+      }
+    }
+    return ids.isEmpty() ? List.of() : List.copyOf(ids);
   }
 
   private List<Integer> listDuplicateIds() {
-    return IntStream.rangeClosed(1, Member.MAX_ID)
-        .filter(id -> tickCount < peers[id].duplicateUntilTick)
-        .boxed()
-        .toList();
+    return duplicatedIds.isEmpty()
+        ? List.of()
+        : duplicatedIds.stream()
+            .filter(id -> tickCount < peers[id].duplicateUntilTick)
+            .boxed()
+            .toList();
   }
 
   /** The controller with the longer history can always compare, and announces the result. */
@@ -247,6 +259,7 @@ public final class PeerRegistry {
           Member.formatId(id),
           replica.incarnations().getReplacement(id).getIndex());
     }
+    duplicatedIds.set(id);
     peers[id].duplicateUntilTick = tickCount + DUPLICATE_REPORT_TICKS;
     dueIds.set(id);
   }

@@ -18,6 +18,7 @@ import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.Origin;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.quorum.QuorumRules;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -85,7 +86,13 @@ public record Replica(
 
   /** Returns the minimum time between batches. */
   public long getBatchIntervalNanos() {
-    return Timing.getBatchIntervalNanos(configurations.getNewest().getMemberCount());
+    Configuration newest = configurations.getNewest();
+    // The largest negated value that a majority reaches is the round trip to the nearest majority.
+    long roundTripNanos =
+        -newest
+            .voters()
+            .getReachedValue(id -> -health.getRoundTripNanos(id), QuorumRules::getMajority);
+    return Timing.getBatchIntervalNanos(newest.getMemberCount(), roundTripNanos);
   }
 
   public Configuration getDeliveredConfiguration() {

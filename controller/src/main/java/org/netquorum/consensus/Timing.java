@@ -43,11 +43,21 @@ public final class Timing {
   private Timing() {}
 
   /**
-   * Returns the minimum time between batches: 3 ms for 48 members. Every batch costs each member an
-   * fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second. Below
-   * 1 ms, more batches cost much CPU and save little time.
+   * Returns the shortest time between batches: 3 ms for 48 members. Every batch costs each member
+   * an fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second.
+   * Below 1 ms, more batches cost much CPU and save little time.
    */
-  static long getBatchIntervalNanos(int memberCount) {
+  static long getMinBatchIntervalNanos(int memberCount) {
     return Math.max(MILLISECOND, memberCount * 62_500L);
+  }
+
+  /**
+   * Returns the time between batches of the log. An entry waits for half of it on average, so a
+   * distant majority allows fewer batches for 1/16 of its round trip (journal/batch-interval.md).
+   */
+  static long getBatchIntervalNanos(int memberCount, long majorityRoundTripNanos) {
+    return Math.max(
+        getMinBatchIntervalNanos(memberCount),
+        Math.min(3 * MILLISECOND, majorityRoundTripNanos / 8));
   }
 }

@@ -60,7 +60,10 @@ public final class RegionRelay {
     }
   }
 
-  /** Queues {@code ack}; a batch waits for the slowest member for a third of the batch interval. */
+  /**
+   * Queues {@code ack}. A batch waits for the slowest member for a third of the batch interval, and
+   * for the only member for half of it, since a commit then usually needs that member too.
+   */
   public void addAck(Ack ack) {
     pendingAcks.put(ack.getControllerId(), ack);
     if (pendingAcks.size() >= route.ackCount()) {
@@ -70,7 +73,7 @@ public final class RegionRelay {
       replica
           .scheduler()
           .schedule(
-              replica.getBatchIntervalNanos() / 3,
+              replica.getBatchIntervalNanos() / Math.min(3, route.ackCount()),
               () -> {
                 if (batchNumber == timedBatchNumber) {
                   sendAcks();

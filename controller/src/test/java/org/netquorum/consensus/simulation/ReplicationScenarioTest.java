@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,26 @@ class ReplicationScenarioTest {
     scenario.write(1);
     scenario.runFor(100);
     assertEquals(8 + 1, receiverIds.size());
+  }
+
+  @Test
+  void distantMajorityGetsFewerBatches() {
+    Scenario scenario =
+        new Scenario(new ClusterSettings("secret", 16, 0, 2, 5, 0, UnaryOperator.identity()));
+    scenario.runFor(1500);
+    Set<Long> rounds = new HashSet<>();
+    scenario.network.setDropFilter((_, _, message) -> {
+      if (Scenario.carriesEntries(message)) {
+        rounds.add(message.getAppend().getRound());
+      }
+      return false;
+    });
+    for (int millis = 0; millis < 1000; millis++) {
+      var _ = scenario.startWrite(1);
+      scenario.runFor(1);
+    }
+    scenario.runFor(100);
+    assertTrue(rounds.size() > 300 && rounds.size() <= 1000 / 3 + 2, rounds.size() + " batches in 1 s");
   }
 
   @Test
