@@ -6,6 +6,7 @@ import java.util.Map;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.LegRole;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Proposal;
@@ -54,17 +55,31 @@ public final class RetirementProposer implements InstallListener {
     for (LegRole role : LegRole.ALL) {
       Int2LongLinkedOpenHashMap revisionsBySlot = queuedRevisions.remove(role);
       while (revisionsBySlot != null && !revisionsBySlot.isEmpty()) {
-        Revisions.Builder builder = Revisions.newBuilder().setRole(role.ordinal());
-        while (!revisionsBySlot.isEmpty() && builder.getSlotsCount() < MAX_BATCH_SIZE) {
-          builder.addSlots(revisionsBySlot.firstIntKey());
-          builder.addRevisions(revisionsBySlot.removeFirstLong());
+        Revisions.Builder awaited = Revisions.newBuilder().setRole(role.ordinal());
+        Revisions.Builder others = Revisions.newBuilder().setRole(role.ordinal());
+        for (int count = 0; !revisionsBySlot.isEmpty() && count < MAX_BATCH_SIZE; count++) {
+          int slot = revisionsBySlot.firstIntKey();
+          (isAwaited(slot) ? awaited : others)
+              .addSlots(slot)
+              .addRevisions(revisionsBySlot.removeFirstLong());
         }
-        Revisions batch = builder.build();
-        log.propose(
-            WorkClass.CONFIRMATION,
-            Proposal.newBuilder().setConfirmations(batch),
-            new ProposedBatch(batch));
+        proposeBatch(WorkClass.CONFIRMATION, awaited.build());
+        // Their traffic flows already, so they must not overtake the restorations of other paths.
+        proposeBatch(WorkClass.RESTORATION, others.build());
       }
+    }
+  }
+
+  /** Returns false for the confirmation of a move that no write waits for. */
+  private boolean isAwaited(int slot) {
+    EncodedRecord record = state.getState().viewRecord(slot);
+    return record == null || record.getAwaitedRevision() != 0 || record.getPhase() != Phase.ACTIVE;
+  }
+
+  private void proposeBatch(WorkClass workClass, Revisions batch) {
+    if (batch.getSlotsCount() > 0) {
+      log.propose(
+          workClass, Proposal.newBuilder().setConfirmations(batch), new ProposedBatch(batch));
     }
   }
 

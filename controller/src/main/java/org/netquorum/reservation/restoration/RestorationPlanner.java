@@ -23,6 +23,12 @@ final class RestorationPlanner {
   /** One batch at a time uses the search pool, so a new request waits about this long at most. */
   private static final long BATCH_NANOS = 2_000_000L;
 
+  /**
+   * The limit while every broken record finds a path. Each batch costs two hand-offs between
+   * threads and a proposal, which on a busy host take much longer than {@link #BATCH_NANOS}.
+   */
+  private static final long SUCCESSFUL_BATCH_NANOS = 20_000_000L;
+
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
   private static final PathPlanner.RestorationSearch NOT_SEARCHED =
@@ -99,6 +105,7 @@ final class RestorationPlanner {
       contendedMbps.clear();
     }
     List<Plan> plans = new ArrayList<>();
+    long limitNanos = purpose == Purpose.RESTORATION ? SUCCESSFUL_BATCH_NANOS : BATCH_NANOS;
     do {
       ReservationRecord record = records.get(plans.size());
       List<Route> pairs = planPairs(bookings, record, purpose);
@@ -107,7 +114,8 @@ final class RestorationPlanner {
               ? planRecord(
                   bookings, record, controllerCount, /* isRetry= */ purpose != Purpose.RESTORATION)
               : new Plan(record, pairs, /* mayHavePath= */ false));
-    } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < BATCH_NANOS);
+      limitNanos = plans.getLast().candidates().isEmpty() ? BATCH_NANOS : limitNanos;
+    } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < limitNanos);
     return plans;
   }
 
