@@ -122,23 +122,42 @@ public final class ReservationIndex {
       return;
     }
     if (before != null) {
-      for (int path = before.getFirstPath();
-          path < before.getLength();
-          path = before.getNextPath(path)) {
-        for (int hop = 0; hop < before.getHopCount(path); hop++) {
-          slotsByLink.removeSlot(before.getLink(path, hop), slot);
-        }
-      }
+      updateLinks(slot, before, after, /* isAddition= */ false);
     }
     if (after != null) {
-      for (int path = after.getFirstPath();
-          path < after.getLength();
-          path = after.getNextPath(path)) {
-        for (int hop = 0; hop < after.getHopCount(path); hop++) {
-          slotsByLink.addSlot(after.getLink(path, hop), slot);
+      updateLinks(slot, after, before, /* isAddition= */ true);
+    }
+  }
+
+  /** Adds or removes the entries for the links that {@code record} has and {@code other} lacks. */
+  private void updateLinks(
+      int slot, EncodedRecord record, @Nullable EncodedRecord other, boolean isAddition) {
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      for (int hop = 0; hop < record.getHopCount(path); hop++) {
+        int link = record.getLink(path, hop);
+        if (other != null && crossesLink(other, link)) {
+          continue;
+        }
+        if (isAddition) {
+          slotsByLink.addSlot(link, slot);
+        } else {
+          slotsByLink.removeSlot(link, slot);
         }
       }
     }
+  }
+
+  private static boolean crossesLink(EncodedRecord record, int link) {
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      if (record.crossesLink(path, link)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static byte encodeState(EncodedRecord record) {

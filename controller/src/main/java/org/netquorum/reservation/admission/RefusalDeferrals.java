@@ -38,6 +38,9 @@ final class RefusalDeferrals {
   /** All deferred requests share one scan of the unconfirmed records per period. */
   private static final long RETRY_PERIOD_NANOS = RELEASE_TIMEOUT_NANOS / 50;
 
+  /** The period per scanned record, which keeps the scans of a backlog to a few percent. */
+  private static final long PERIOD_NANOS_PER_RECORD = 5000;
+
   private static final int MAX_DEFERRED_COUNT = 4096;
   private static final long NO_RELEASE = Long.MAX_VALUE;
 
@@ -58,6 +61,7 @@ final class RefusalDeferrals {
       new UnconfirmedReleases(new ReleaseIndex(), new ReleaseIndex());
 
   private long scanCount;
+  private int scannedRecordCount;
 
   /** A request has waited the whole timeout for the releases up to this sequence number. */
   private long expiredSequence;
@@ -124,7 +128,12 @@ final class RefusalDeferrals {
 
   private void addRetry(Retry retry) {
     if (retries.isEmpty()) {
-      scheduler.schedule(RETRY_PERIOD_NANOS, this::retryRequests);
+      scheduler.schedule(
+          Math.clamp(
+              PERIOD_NANOS_PER_RECORD * scannedRecordCount,
+              RETRY_PERIOD_NANOS,
+              RELEASE_TIMEOUT_NANOS / 5),
+          this::retryRequests);
     }
     retries.add(retry);
   }
@@ -190,9 +199,11 @@ final class RefusalDeferrals {
     ReleaseIndex recent = new ReleaseIndex();
     ReleaseIndex expired = new ReleaseIndex();
     recent.scansByRecord.ensureCapacity(releases.recent().scansByRecord.size());
+    scannedRecordCount = 0;
     for (int slot = state.findNextAwaitedSlot(0);
         slot >= 0;
         slot = state.findNextAwaitedSlot(slot + 1)) {
+      scannedRecordCount++;
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
       if (record.hasRetiringBandwidth() || record.getPhase() == Phase.RELEASED) {
         long firstScan =

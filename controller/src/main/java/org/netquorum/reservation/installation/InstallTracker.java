@@ -159,9 +159,12 @@ public final class InstallTracker implements ReservationTable.Listener {
   /** Returns whether the record is released and one of its ingress switches is unreachable. */
   private boolean isReleaseBlocked(ReservationRecord record) {
     return record.phase() == Phase.RELEASED
-        && record.demand().listDirections().stream()
-            .anyMatch(direction ->
-                switchStates.getSwitchState(direction.source()) == SwitchState.UNREACHABLE);
+        && (isUnreachable(record.demand().source())
+            || (record.isBidirectional() && isUnreachable(record.demand().destination())));
+  }
+
+  private boolean isUnreachable(int switchIndex) {
+    return switchStates.getSwitchState(switchIndex) == SwitchState.UNREACHABLE;
   }
 
   private void removeWaiters(int slot, Predicate<Waiter> isComplete) {

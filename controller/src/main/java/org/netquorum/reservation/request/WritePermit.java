@@ -43,6 +43,8 @@ final class WritePermit {
   /** The part of the installation that waits for the flow cache of the source switch. */
   private long flowCacheDelayNanos;
 
+  private long nextPathTestAgeNanos;
+
   WritePermit(
       WriteContext context, SwitchLimits switchLimits, ClientId client, WriteRequest request) {
     this.context = context;
@@ -107,9 +109,12 @@ final class WritePermit {
     if (!(limit instanceof Limit.Window) || ageNanos <= InFlightWindow.TARGET_LATENCY_NANOS / 2) {
       return;
     }
-    if (findAwaitedSwitch(context::isUnreachable) >= 0 || sharesSlot(slotKeys)) {
+    // In an overload all writes are overdue, so the intervals between tests of their paths grow.
+    boolean testsPath = unconfirmedRecord != null && ageNanos >= nextPathTestAgeNanos;
+    if ((testsPath && findAwaitedSwitch(context::isUnreachable) >= 0) || sharesSlot(slotKeys)) {
       suspendSlot();
-    } else {
+    } else if (testsPath) {
+      nextPathTestAgeNanos = ageNanos + ageNanos / 4;
       moveToSwitchLimit(switchIndex ->
           switchLimits.hasBacklog(switchIndex)
               || (kind != Request.Kind.RELEASE && installsNoRules(switchIndex)));

@@ -1,6 +1,8 @@
 package org.netquorum.server.status;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -29,7 +31,10 @@ final class AccessPortMonitor implements ReservationTable.Listener {
   private final SwitchStateTable switches;
 
   /** By switch and port: the number of reservation ends. */
-  private final Int2ObjectOpenHashMap<Int2IntOpenHashMap> useCounts = new Int2ObjectOpenHashMap<>();
+  private final Long2IntOpenHashMap useCounts = new Long2IntOpenHashMap();
+
+  /** The ports in {@link #useCounts}, by switch. */
+  private final Int2ObjectOpenHashMap<IntSet> usedPorts = new Int2ObjectOpenHashMap<>();
 
   /** Guarded by itself, since the switch thread adds to it. */
   private final BitSet changedSwitches = new BitSet();
@@ -59,7 +64,7 @@ final class AccessPortMonitor implements ReservationTable.Listener {
     if (before == null
         || after == null
         || before.getPhase() != after.getPhase()
-        || before.getBandwidthMbps() != after.getBandwidthMbps()) {
+        || (after.hasMatch() && before.getBandwidthMbps() != after.getBandwidthMbps())) {
       countRecord(after, 1);
       countRecord(before, -1);
     }
@@ -80,6 +85,7 @@ final class AccessPortMonitor implements ReservationTable.Listener {
   public void onSnapshotLoaded() {
     inventory = reservations.getInventory();
     useCounts.clear();
+    usedPorts.clear();
     changedPorts.clear();
     downPorts.clear();
     slowPorts.clear();
@@ -119,21 +125,27 @@ final class AccessPortMonitor implements ReservationTable.Listener {
     int inPort = record.hasMatch() ? record.getInPort() : 0;
     int egressPort = record.hasMatch() ? record.getEgressPort() : 0;
     if (inPort != 0 || record.isBidirectional()) {
-      countUse(record.getSource(), inPort == 0 ? SwitchPort.LOCAL_NUMBER : inPort, increment);
+      countUse(record.getSource(), inPort, increment);
     }
-    countUse(
-        record.getDestination(), egressPort == 0 ? SwitchPort.LOCAL_NUMBER : egressPort, increment);
+    countUse(record.getDestination(), egressPort, increment);
   }
 
-  private void countUse(int switchIndex, int port, int increment) {
-    Int2IntOpenHashMap counts =
-        useCounts.computeIfAbsent(switchIndex, _ -> new Int2IntOpenHashMap(1));
+  /** A {@code matchPort} of 0 is the local port, on which the record books nothing. */
+  private void countUse(int switchIndex, int matchPort, int increment) {
+    int port = matchPort == 0 ? SwitchPort.LOCAL_NUMBER : matchPort;
     long key = createKey(switchIndex, port);
-    if (counts.addTo(port, increment) + increment > 0) {
-      changedPorts.add(key);
+    int previousCount = useCounts.addTo(key, increment);
+    if (previousCount == 0) {
+      usedPorts.computeIfAbsent(switchIndex, _ -> new IntOpenHashSet(1)).add(port);
+    }
+    if (previousCount + increment > 0) {
+      if (previousCount == 0 || matchPort != 0) {
+        changedPorts.add(key);
+      }
       return;
     }
-    counts.remove(port);
+    useCounts.remove(key);
+    usedPorts.get(switchIndex).remove(port);
     changedPorts.remove(key);
     downPorts.remove(key);
     slowPorts.remove(key);
@@ -141,9 +153,9 @@ final class AccessPortMonitor implements ReservationTable.Listener {
   }
 
   private void checkSwitch(int switchIndex) {
-    Int2IntOpenHashMap counts = useCounts.get(switchIndex);
-    if (counts != null && checkReachable(switchIndex)) {
-      counts.keySet().forEach(port -> checkPort(createKey(switchIndex, port)));
+    IntSet ports = usedPorts.get(switchIndex);
+    if (ports != null && checkReachable(switchIndex)) {
+      ports.forEach(port -> checkPort(createKey(switchIndex, port)));
     }
   }
 
