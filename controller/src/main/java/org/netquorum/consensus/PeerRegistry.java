@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.netquorum.consensus.configuration.MemberCodec;
 import org.netquorum.consensus.configuration.MemberSecrets;
 import org.netquorum.consensus.wire.Announcement;

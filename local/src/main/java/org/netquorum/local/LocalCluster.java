@@ -33,7 +33,7 @@ public final class LocalCluster {
   private static final int SWITCHES_PER_EMULATOR = 2500;
 
   private static final int MAX_EMULATOR_COUNT = 1000;
-  private static final String HOST = "127.0.0.1";
+  static final String HOST = "127.0.0.1";
   private static final String TOPOLOGY_FILE = "emulated-topology.json";
   private static final String LOADED_TOPOLOGY_FILE = "loaded-topology";
   private static final String WAN_FILE = "region-delays.json";
@@ -156,7 +156,8 @@ public final class LocalCluster {
       List<ControllerEntry> controllers =
           Files.exists(directory.resolve(ClusterFile.FILE_NAME))
               ? readControllers()
-              : createControllers(plan.regions(), ports);
+              : createControllers(
+                  directory, options.controllerCount, options.secure, plan.regions(), ports);
       List<EmulatorEntry> emulators =
           IntStream.rangeClosed(1, emulatorCount)
               .mapToObj(
@@ -285,9 +286,9 @@ public final class LocalCluster {
             .toList();
   }
 
-  private List<ControllerEntry> createControllers(List<String> regions, PortBlock ports)
+  static List<ControllerEntry> createControllers(
+      Path directory, int count, boolean secure, List<String> regions, PortBlock ports)
       throws IOException {
-    int count = options.controllerCount;
     List<Member> members =
         IntStream.range(0, count)
             .mapToObj(index ->
@@ -299,14 +300,14 @@ public final class LocalCluster {
                     ports.takePort(),
                     ports.takePort()))
             .toList();
-    List<Path> configFiles = ClusterInitializer.initialize(directory, members, options.secure);
+    List<Path> configFiles = ClusterInitializer.initialize(directory, members, secure);
     List<ControllerEntry> entries = new ArrayList<>();
     for (Member member : members) {
       entries.add(
           new ControllerEntry(
               Member.formatId(member.id()),
               member.region(),
-              (options.secure ? "https://" : "http://") + HOST + ":" + member.apiPort(),
+              (secure ? "https://" : "http://") + HOST + ":" + member.apiPort(),
               HOST + ":" + member.openflowPort(),
               0,
               ConfigFile.read(configFiles.get(member.id() - 1)).dataDirectory().toString()));

@@ -90,7 +90,8 @@ class ReplicationScenarioTest {
       scenario.runFor(1);
     }
     scenario.runFor(100);
-    assertTrue(rounds.size() > 300 && rounds.size() <= 1000 / 3 + 2, rounds.size() + " batches in 1 s");
+    assertTrue(
+        rounds.size() > 300 && rounds.size() <= 1000 / 3 + 2, rounds.size() + " batches in 1 s");
   }
 
   @Test
