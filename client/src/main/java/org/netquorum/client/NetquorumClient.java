@@ -1,5 +1,7 @@
 package org.netquorum.client;
 
+import org.netquorum.api.FailureScenario;
+import org.netquorum.api.FailureImpact;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
@@ -234,6 +236,9 @@ public final class NetquorumClient implements AutoCloseable {
   /** Reads one page of the changes of reservations, links, switches, drains and tokens. */
   public EventPage listEvents(ListEventsRequest request) {
     return await(callForValue(EventServiceGrpc.getListEventsMethod(), request));
+  /** Simulates the restoration after a failure, and changes nothing. */
+  public FailureImpact getFailureImpact(FailureScenario scenario) {
+    return await(callForValue(ReservationServiceGrpc.getGetFailureImpactMethod(), scenario));
   }
 
   /** Reads one page of link bookings. */

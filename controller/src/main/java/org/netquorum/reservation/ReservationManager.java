@@ -84,6 +84,7 @@ public final class ReservationManager {
   private final InstallTracker installs;
   private final WriteDispatcher writes;
   private final ReservationReader reader;
+  private final FailureSimulations simulations;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
   private final RenewalProposer renewals;
@@ -151,6 +152,7 @@ public final class ReservationManager {
             () -> replicatedLog.getMembers().size(),
             random);
     reader = new ReservationReader(log, state);
+    simulations = new FailureSimulations(scheduler, reader, stateLimit, planner, backgroundPool);
     gateProposer = new GateProposer(log, state, scheduler);
     GateMonitor gateMonitor =
         new GateMonitor(
@@ -278,6 +280,10 @@ public final class ReservationManager {
 
   public ReservationReader getReader() {
     return reader;
+  }
+
+  public FailureSimulations getSimulations() {
+    return simulations;
   }
 
   public InventoryLoader getInventoryLoader() {

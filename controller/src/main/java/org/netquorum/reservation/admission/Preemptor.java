@@ -143,7 +143,7 @@ final class Preemptor {
     progress.route = null;
     if (route != null && pathRules.isValidRoute(route, path)) {
       var selector = new VictimSelector(state, path, state.findSlot(id), this::canConfirm);
-      int shortLink = selector.selectVictims(listDirectedLinks(path, Routes.getAllLinks(route)));
+      int shortLink = selector.selectVictims(listDirectedLinks(path, route));
       if (shortLink == VictimSelector.NO_LINK) {
         progress.finalResult = Result.INCONCLUSIVE;
         evictVictims(pending, selector, addHold(id, path, route, retry));
@@ -194,7 +194,8 @@ final class Preemptor {
         && !switchStates.hasCondition(switchIndex, SwitchCondition.UNANSWERED_BARRIER);
   }
 
-  private static int[] listDirectedLinks(PathRequirement path, int[] links) {
+  static int[] listDirectedLinks(PathRequirement path, Route route) {
+    int[] links = Routes.getAllLinks(route);
     return path.isBidirectional()
         ? Arrays.stream(links).flatMap(link -> IntStream.of(link, link ^ 1)).toArray()
         : links;

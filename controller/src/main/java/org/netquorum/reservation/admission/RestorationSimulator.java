@@ -65,6 +65,10 @@ public final class RestorationSimulator {
     pathRules = new PathRules(log, verifiedMtuBytes);
   }
 
+  DecisionLog getLog() {
+    return log;
+  }
+
   public Inventory getInventory() {
     return state.getInventory();
   }

@@ -52,6 +52,7 @@ final class Authorizer implements ServerInterceptor {
           assignRole(ReservationServiceGrpc.getWatchReservationsMethod(), Role.READER),
           assignRole(EventServiceGrpc.getListEventsMethod(), Role.READER),
           assignRole(EventServiceGrpc.getGetHistoryMethod(), Role.READER),
+          assignRole(ReservationServiceGrpc.getGetFailureImpactMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getGetInventoryMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getListLinksMethod(), Role.READER),
           assignRole(InventoryServiceGrpc.getListDrainsMethod(), Role.READER),

@@ -52,6 +52,7 @@ record HttpRoute(
               "/v1/reservations/{id}/history",
               EventServiceGrpc.getGetHistoryMethod()),
           create(HttpMethod.GET, "/v1/events", EventServiceGrpc.getListEventsMethod()),
+          create(HttpMethod.POST, "/v1/simulations", ReservationServiceGrpc.getGetFailureImpactMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
           create(
               HttpMethod.GET,

@@ -1,5 +1,8 @@
 package org.netquorum.server.service;
 
+import io.grpc.Context;
+import org.netquorum.api.FailureScenario;
+import org.netquorum.api.FailureImpact;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.Optional;
@@ -154,6 +157,15 @@ public final class ReservationGrpcService
   public void watchReservations(
       WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
     feed.startWatch(request.getResumeIndex(), observer);
+  }
+
+  @Override
+  public void getFailureImpact(FailureScenario scenario, StreamObserver<FailureImpact> observer) {
+    Grant grant = ApiCall.getCurrent().getGrant();
+    Replies.reply(
+        observer,
+        () ->
+            manager.getSimulations().simulateFailure(scenario, grant, Context.current()::isCancelled));
   }
 
   private static void checkPriority(boolean hasPriority, int priority) {

@@ -1,0 +1,135 @@
+package org.netquorum.reservation.admission;
+
+import org.netquorum.api.Reason;
+import org.netquorum.api.ApiException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.SwitchShortage;
+import org.netquorum.reservation.wire.Route;
+
+/**
+ * Runs the restoration after one failure to its end, in a copy of the state: by priority, with
+ * promotions and preemptions, and with switches that confirm at once
+ * (journal/failure-simulation.md). An instance belongs to one thread, which may be any.
+ */
+public final class FailureSimulator {
+  private final ReplicaState state;
+  private final PathSearch search;
+  private final BooleanSupplier isCancelled;
+  private final RestorationSimulator restorations;
+  private final DecisionLog log;
+  private final BitSet affectedSlots = new BitSet();
+
+  /** The records that await a search, as they were at the failure or at their preemption. */
+  private final PriorityQueue<ReservationRecord> queue =
+      new PriorityQueue<>(
+          Comparator.<ReservationRecord>comparingInt(record -> record.demand().options().priority())
+              .thenComparingInt(ReservationRecord::slot));
+
+  /** Changes {@code copy}. {@code search} must treat the failed links as down. */
+  public FailureSimulator(
+      ReplicaState copy, MemoryBudget budget, PathSearch search, BooleanSupplier isCancelled) {
+    state = copy;
+    this.search = search;
+    this.isCancelled = isCancelled;
+    restorations = new RestorationSimulator(copy, budget, search::getVerifiedMtuBytes);
+    log = restorations.getLog();
+  }
+
+  /**
+   * Returns the slots of the records that have left their paths. Each is then active or {@code
+   * DOWN} in the copy.
+   */
+  public BitSet simulateFailure(IntStream directedLinks) {
+    queue.addAll(restorations.findRecordsOnLinks(directedLinks));
+    IntList downSlots = restoreQueuedRecords();
+    // The paths of the records that went DOWN later may have been in the way of earlier ones.
+    downSlots.forEach(slot -> queue.add(getRecord(slot)));
+    restoreQueuedRecords();
+    return affectedSlots;
+  }
+
+  /** Returns the slots of those that got no path. */
+  private IntList restoreQueuedRecords() {
+    IntList downSlots = new IntArrayList();
+    while (!queue.isEmpty()) {
+      if (isCancelled.getAsBoolean()) {
+        throw new ApiException(Reason.OVERLOADED, "the caller has cancelled the simulation");
+      }
+      ReservationRecord queued = queue.remove();
+      ReservationRecord record = getRecord(queued.slot());
+      if (record.revision() != queued.revision()) {
+        continue; // It was preempted meanwhile, and queued again.
+      }
+      affectedSlots.set(record.slot());
+      if (search.findRestorationRoutes(state.getBookings(), record).stream()
+              .anyMatch(route -> restorations.tryMove(record, route))
+          || tryPreempt(record)) {
+        confirmRecord(record.slot());
+      } else {
+        markDown(record.slot(), DownReason.NO_PATH);
+        downSlots.add(record.slot());
+      }
+    }
+    return downSlots;
+  }
+
+  private boolean tryPreempt(ReservationRecord record) {
+    LinkBookings bookings = state.getBookings();
+    PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
+    if (!PreemptiveSearch.mayHaveVictims(bookings, path)
+        || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null) {
+      return false;
+    }
+    Route route =
+        PreemptiveSearch.findRoute(
+            bookings, path, fits -> search.findRoute(bookings, path, fits, /* isRestoration= */ true));
+    var selector = new VictimSelector(state, path, record.slot(), _ -> true);
+    if (route == null
+        || selector.selectVictims(Preemptor.listDirectedLinks(path, route))
+            != VictimSelector.NO_LINK) {
+      return false;
+    }
+    for (int slot : selector.listVictimSlots()) {
+      markDown(slot, DownReason.PREEMPTED);
+      queue.add(getRecord(slot));
+    }
+    return restorations.tryMove(record, route);
+  }
+
+  private void markDown(int slot, DownReason reason) {
+    if (getRecord(slot).phase() == ReservationRecord.Phase.ACTIVE) {
+      log.getWriter().addMarkDown(slot, reason);
+      log.endDecision();
+      confirmRecord(slot);
+    }
+  }
+
+  private void confirmRecord(int slot) {
+    for (LegRole role : LegRole.ALL) {
+      EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
+      if (record.canConfirm(role, record.getRevision())) {
+        log.getWriter().addConfirm(slot, role, record.getRevision());
+        log.endDecision();
+      }
+    }
+  }
+
+  private ReservationRecord getRecord(int slot) {
+    return Objects.requireNonNull(state.getRecord(slot));
+  }
+}
