@@ -28,6 +28,23 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <executions>
+          <!-- The OpenAPI document takes its descriptions from the comments in this file. An
+               execution that writes it is not incremental, so it generates no Java. -->
+          <execution>
+            <id>descriptors</id>
+            <goals>
+              <goal>generate</goal>
+            </goals>
+            <configuration>
+              <javaEnabled>false</javaEnabled>
+              <binaryMavenPlugins combine.self="override"/>
+              <incrementalCompilation>false</incrementalCompilation>
+              <outputDescriptorFile>${project.build.outputDirectory}/netquorum/schema.binpb</outputDescriptorFile>
+              <outputDescriptorIncludeSourceInfo>true</outputDescriptorIncludeSourceInfo>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

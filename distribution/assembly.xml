@@ -15,6 +15,10 @@
       <source>../distribution/netquorum-controller.service</source>
       <outputDirectory>systemd</outputDirectory>
     </file>
+    <file>
+      <source>../distribution/alerts.yml</source>
+      <outputDirectory>prometheus</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -40,11 +40,14 @@ void main(String[] arguments) throws IOException {
     List<String> switches = reservation.getPathList().stream().map(Hop::getSwitch).toList();
     IO.println(reservation.getState() + ": " + String.join(" -> ", switches));
 
-    reservation = client.resize(ResizeRequest.newBuilder().setId(id).setBandwidthMbps(200).build());
-    IO.println("resized to " + reservation.getBandwidthMbps() + " Mbit/s");
-
-    client.release(ReleaseRequest.newBuilder().setId(id).build());
-    IO.println("released " + id);
+    try {
+      reservation =
+          client.resize(ResizeRequest.newBuilder().setId(id).setBandwidthMbps(200).build());
+      IO.println("resized to " + reservation.getBandwidthMbps() + " Mbit/s");
+    } finally {
+      client.release(ReleaseRequest.newBuilder().setId(id).build());
+      IO.println("released " + id);
+    }
   } catch (NetquorumException failure) {
     System.err.println(failure.getReason() + ": " + failure.getMessage());
     System.exit(1);

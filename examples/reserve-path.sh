@@ -34,5 +34,5 @@ quote_json() {
 
 send_write -X PUT "$url" -d "{\"source\": $(quote_json "$2"), \"destination\": $(quote_json "$3"),
   \"bandwidth_mbps\": 100, \"max_delay_us\": 100000}"
+trap 'send_write -X DELETE "$url"' EXIT
 send_write -X PATCH "$url" -d '{"bandwidth_mbps": 200}'
-send_write -X DELETE "$url"

@@ -69,11 +69,12 @@ def main(url, source, destination):
         switches = " -> ".join(hop.switch for hop in reservation.path)
         print(f"{messages.ReservationState.Name(reservation.state)}: {switches}")
 
-        reservation = send_write(service.Resize, messages.ResizeRequest(id=reservation_id, bandwidth_mbps=200))
-        print(f"resized to {reservation.bandwidth_mbps} Mbit/s")
-
-        send_write(service.Release, messages.ReleaseRequest(id=reservation_id))
-        print(f"released {reservation_id}")
+        try:
+            reservation = send_write(service.Resize, messages.ResizeRequest(id=reservation_id, bandwidth_mbps=200))
+            print(f"resized to {reservation.bandwidth_mbps} Mbit/s")
+        finally:
+            send_write(service.Release, messages.ReleaseRequest(id=reservation_id))
+            print(f"released {reservation_id}")
 
 
 if __name__ == "__main__":

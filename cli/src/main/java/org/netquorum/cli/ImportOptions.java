@@ -37,8 +37,33 @@ final class ImportOptions {
           "source_port belongs to source, although NetworkX may have swapped the ends of the file's undirected edges.")
   boolean portsAsWritten;
 
+  @Option(
+      names = "--capacity-unit",
+      paramLabel = "UNIT",
+      description = "The unit of a capacity that states none: bps, kbps, mbps, gbps or tbps.")
+  String capacityUnit = "";
+
+  @Option(
+      names = "--delay-unit",
+      paramLabel = "UNIT",
+      description = "The unit of a delay that states none: ns, us, ms or s.")
+  String delayUnit = "";
+
+  @Option(
+      names = "--distance-unit",
+      paramLabel = "UNIT",
+      description = "The unit of a distance that states none: m or km.")
+  String distanceUnit = "";
+
   TopologyFile readTopology(Path file, Topology stored) throws IOException {
     return TopologyFiles.read(
-        file, new ImportDefaults(capacityMbps, delayMicros, regions, portsAsWritten), stored);
+        file,
+        new ImportDefaults(
+            capacityMbps,
+            delayMicros,
+            regions,
+            portsAsWritten,
+            new ImportDefaults.Units(capacityUnit, delayUnit, distanceUnit)),
+        stored);
   }
 }

@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,7 @@ class StatusTest {
       waitForLoggedChange(cluster, id, "links that are down", "a:1 to b:1", "new");
       waitForLoggedChange(cluster, id, "cannot reach", "e", "new");
     }
+    checkMetricsAndAlertRules(sendGet(cluster, "c1", "/metrics").body());
     checkIsolatedControllers(cluster);
     emulators.setLinkUp("a", 1, true).get();
     emulators.setSwitchUp("e", true).get();
@@ -69,6 +71,26 @@ class StatusTest {
     cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
     waitForLoggedChange(cluster, "c1", "links that are down", "a:1 to b:1", "no longer");
     waitForLoggedChange(cluster, "c1", "cannot reach", "e", "no longer");
+  }
+
+  private static void checkMetricsAndAlertRules(String metrics) throws Exception {
+    for (String name : findMetricNames("(?<=# TYPE )", metrics)) {
+      assertTrue(
+          Pattern.compile("# HELP " + name + " \\S").matcher(metrics).find(),
+          name + " has no help");
+    }
+    Path rules = Path.of(System.getProperty("netquorum.home"), "distribution/alerts.yml");
+    for (String name : findMetricNames("", Files.readString(rules))) {
+      assertTrue(metrics.contains("# TYPE " + name + " "), name + " is not a metric");
+    }
+  }
+
+  private static List<String> findMetricNames(String prefixPattern, String text) {
+    return Pattern.compile(prefixPattern + "netquorum_\\w+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   /** Even the owner of the failed switch e cannot know that no other controller reaches it. */

@@ -1,7 +1,5 @@
 package org.netquorum.client;
 
-import org.netquorum.api.FailureScenario;
-import org.netquorum.api.FailureImpact;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import io.grpc.StatusRuntimeException;
@@ -31,6 +29,8 @@ import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.EventPage;
 import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.ExportBackupRequest;
+import org.netquorum.api.FailureImpact;
+import org.netquorum.api.FailureScenario;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetHistoryRequest;
@@ -236,6 +236,8 @@ public final class NetquorumClient implements AutoCloseable {
   /** Reads one page of the changes of reservations, links, switches, drains and tokens. */
   public EventPage listEvents(ListEventsRequest request) {
     return await(callForValue(EventServiceGrpc.getListEventsMethod(), request));
+  }
+
   /** Simulates the restoration after a failure, and changes nothing. */
   public FailureImpact getFailureImpact(FailureScenario scenario) {
     return await(callForValue(ReservationServiceGrpc.getGetFailureImpactMethod(), scenario));

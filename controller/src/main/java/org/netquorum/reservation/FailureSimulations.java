@@ -61,9 +61,8 @@ public final class FailureSimulations {
           Reason.OVERLOADED, "this controller is running another simulation; retry later");
     }
     CompletableFuture<Start> start = new CompletableFuture<>();
-    stateThread.execute(() ->
-        reader.readState(
-            state -> new Start(state.copy(), stateLimit.getBudget()), start));
+    stateThread.execute(
+        () -> reader.readState(state -> new Start(state.copy(), stateLimit.getBudget()), start));
     return start
         .thenApplyAsync(
             copied -> runSimulation(copied, scenario, grant, isCancelled), backgroundPool)
@@ -88,11 +87,15 @@ public final class FailureSimulations {
         scenario.getPort() == 0 ? state.getInventory().findSwitch(scenario.getSwitch()) : -1;
     if (failedSwitch >= 0) {
       // A service between two of its ports crosses no link.
-      state.getIndex().forEachFromSwitch(failedSwitch, slot -> {
-        if (Objects.requireNonNull(state.viewRecord(slot)).getPhase() == Phase.ACTIVE) {
-          slots.set(slot);
-        }
-      });
+      state
+          .getIndex()
+          .forEachFromSwitch(
+              failedSwitch,
+              slot -> {
+                if (Objects.requireNonNull(state.viewRecord(slot)).getPhase() == Phase.ACTIVE) {
+                  slots.set(slot);
+                }
+              });
     }
     FailureImpact.Builder impact = FailureImpact.newBuilder();
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {

@@ -2,7 +2,7 @@ package org.netquorum.reservation;
 
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** Counts what makes writes and restorations slow; docs/operations.md describes each counter. */
+/** Counts what makes writes and restorations slow. */
 public final class ReservationCounters {
   /** One time series: a metric and the value of its label. */
   public enum Counter {
@@ -38,15 +38,21 @@ public final class ReservationCounters {
 
   /** A metric, whose name is the constant's in lower case. */
   public enum Metric {
-    WRITES("attempts"),
-    WRITE_RETRIES("cause"),
-    RESTORE_ATTEMPTS("result"),
-    LEADER_REPAIRS("result");
+    WRITES("attempts", "Writes that this controller took to a logged outcome"),
+    WRITE_RETRIES(
+        "cause",
+        "Repeated attempts of writes; a conflict is a lost race, and a resend a lost proposal"),
+    RESTORE_ATTEMPTS("result", "Restorations that this controller has attempted"),
+    LEADER_REPAIRS(
+        "result",
+        "Searches of the leader for proposals that lost a race; skipped ones lacked time");
 
     public final String labelName;
+    public final String help;
 
-    Metric(String labelName) {
+    Metric(String labelName, String help) {
       this.labelName = labelName;
+      this.help = help;
     }
   }
 

@@ -8,8 +8,8 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,36 +31,76 @@ import org.netquorum.view.NetworkView;
  * Exports the status as Prometheus gauges. A scrape reads a copy that is at most five seconds old.
  */
 final class StatusMetrics {
-  private static final Map<String, ToDoubleFunction<ClusterStatus>> GAUGES =
-      Map.ofEntries(
-          Map.entry("ready", status -> status.getReady() ? 1 : 0),
-          Map.entry("leader", status -> status.getLeader().equals(status.getController()) ? 1 : 0),
-          Map.entry("term", ClusterStatus::getTerm),
-          Map.entry("applied_index", ClusterStatus::getAppliedIndex),
-          Map.entry("controllers", ClusterStatus::getControllersCount),
-          Map.entry(
+  private record StatusGauge(String name, String help, ToDoubleFunction<ClusterStatus> getter) {}
+
+  private static final List<StatusGauge> GAUGES =
+      List.of(
+          new StatusGauge(
+              "ready", "1 if this controller is ready", status -> status.getReady() ? 1 : 0),
+          new StatusGauge(
+              "leader",
+              "1 if this controller is the leader",
+              status -> status.getLeader().equals(status.getController()) ? 1 : 0),
+          new StatusGauge(
+              "term", "The consensus term, which each election raises", ClusterStatus::getTerm),
+          new StatusGauge(
+              "applied_index",
+              "The last log index that this controller has applied",
+              ClusterStatus::getAppliedIndex),
+          new StatusGauge(
+              "controllers", "Members of the cluster", ClusterStatus::getControllersCount),
+          new StatusGauge(
               "controllers_alive",
+              "Members that answer this controller",
               status ->
                   (double)
                       status.getControllersList().stream()
                           .filter(ControllerStatus::getAlive)
                           .count()),
-          Map.entry("problems", ClusterStatus::getProblemsCount));
+          new StatusGauge(
+              "problems",
+              "Problems that the status of this controller lists",
+              ClusterStatus::getProblemsCount));
 
   /** These are NaN until the controller has caught up. */
-  private static final Map<String, ToDoubleFunction<ClusterStatus>> STATE_GAUGES =
-      Map.ofEntries(
-          Map.entry("switches", ClusterStatus::getSwitchCount),
-          Map.entry("switches_owned", ClusterStatus::getOwnedSwitchCount),
-          Map.entry("switches_reconciled_here", ClusterStatus::getReconciledSwitchCount),
-          Map.entry("links", ClusterStatus::getLinkCount),
-          Map.entry("links_fresh", ClusterStatus::getFreshLinkCount),
-          Map.entry("links_pending", ClusterStatus::getPendingLinkCount),
-          Map.entry("reservations", ClusterStatus::getReservationCount),
-          Map.entry("reservations_down", ClusterStatus::getDownReservationCount),
-          Map.entry("reservations_unprotected", ClusterStatus::getUnprotectedReservationCount),
-          Map.entry("reservations_pending", ClusterStatus::getPendingReservationCount),
-          Map.entry("view_age_seconds", status -> status.getViewAgeMs() / 1000));
+  private static final List<StatusGauge> STATE_GAUGES =
+      List.of(
+          new StatusGauge("switches", "Switches in the inventory", ClusterStatus::getSwitchCount),
+          new StatusGauge(
+              "switches_owned", "Switches that have an owner", ClusterStatus::getOwnedSwitchCount),
+          new StatusGauge(
+              "switches_reconciled_here",
+              "Switches that this controller owns and has reconciled",
+              ClusterStatus::getReconciledSwitchCount),
+          new StatusGauge("links", "Links in the inventory", ClusterStatus::getLinkCount),
+          new StatusGauge(
+              "links_fresh",
+              "Links whose state is at most 500 ms old",
+              ClusterStatus::getFreshLinkCount),
+          new StatusGauge(
+              "links_pending",
+              "Links that have a carrier and await their first probe",
+              ClusterStatus::getPendingLinkCount),
+          new StatusGauge(
+              "reservations",
+              "Reservations that are not released",
+              ClusterStatus::getReservationCount),
+          new StatusGauge(
+              "reservations_down",
+              "Reservations without a path",
+              ClusterStatus::getDownReservationCount),
+          new StatusGauge(
+              "reservations_unprotected",
+              "Reservations with protection STANDBY that lack their standby path",
+              ClusterStatus::getUnprotectedReservationCount),
+          new StatusGauge(
+              "reservations_pending",
+              "Reservations whose last change an ingress switch has not confirmed",
+              ClusterStatus::getPendingReservationCount),
+          new StatusGauge(
+              "view_age_seconds",
+              "The age of the oldest report of any switch",
+              status -> status.getViewAgeMs() / 1000));
 
   private static final long REFRESH_PERIOD_NANOS = 5_000_000_000L;
 
@@ -74,21 +114,29 @@ final class StatusMetrics {
     for (StateClass stateClass : StateClass.values()) {
       Gauge.builder(
               "netquorum_write_quorum", () -> policy.getLastQuorum(stateClass).getWriteQuorum())
+          .description("The write quorum W of the class")
           .tag("class", stateClass.getApiName())
           .register(registry);
       Gauge.builder("netquorum_read_quorum", () -> policy.getLastQuorum(stateClass).getReadQuorum())
+          .description("The read quorum R of the class")
           .tag("class", stateClass.getApiName())
           .register(registry);
     }
     Gauge.builder("netquorum_topology_unacknowledged", view::getUnacknowledgedCount)
+        .description("Topology writes that wait for their quorum")
         .register(registry);
   }
 
   static void registerReservations(PrometheusMeterRegistry registry, ReservationManager manager) {
-    Gauge.builder("netquorum_writes_queued", manager::getQueuedWriteCount).register(registry);
+    Gauge.builder("netquorum_writes_queued", manager::getQueuedWriteCount)
+        .description("Writes that wait to start at this controller")
+        .register(registry);
     Gauge.builder("netquorum_reservation_limit", manager.getStateLimit()::getReservationLimit)
+        .description("Reservations like the existing ones that the smallest heap holds")
         .register(registry);
     Gauge.builder("netquorum_request_memory_ratio", manager.getStateLimit()::getRequestMemoryRatio)
+        .description(
+            "The used part of the shared request memory; from 1, tokens have only their guaranteed shares")
         .register(registry);
     ReservationCounters counters = manager.getCounters();
     for (ReservationCounters.Counter counter : ReservationCounters.Counter.values()) {
@@ -96,6 +144,7 @@ final class StatusMetrics {
               "netquorum_" + counter.metric.name().toLowerCase(Locale.ROOT),
               counters,
               source -> (double) source.getCount(counter))
+          .description(counter.metric.help)
           .tag(counter.metric.labelName, counter.labelValue)
           .register(registry);
     }
@@ -117,16 +166,18 @@ final class StatusMetrics {
     stateThread.execute(() ->
         stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refreshStatus)));
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    GAUGES.forEach((name, getValue) ->
-        Gauge.builder("netquorum_" + name, () -> getValue.applyAsDouble(latest.get()))
+    GAUGES.forEach(gauge ->
+        Gauge.builder("netquorum_" + gauge.name(), () -> gauge.getter().applyAsDouble(latest.get()))
+            .description(gauge.help())
             .register(registry));
-    STATE_GAUGES.forEach((name, getValue) ->
+    STATE_GAUGES.forEach(gauge ->
         Gauge.builder(
-                "netquorum_" + name,
+                "netquorum_" + gauge.name(),
                 () ->
                     Objects.requireNonNull(latest.get()).getCaughtUp()
-                        ? getValue.applyAsDouble(latest.get())
+                        ? gauge.getter().applyAsDouble(latest.get())
                         : Double.NaN)
+            .description(gauge.help() + "; NaN until this controller has caught up")
             .register(registry));
     for (NetworkFault fault : NetworkFault.values()) {
       Tags tags = Tags.of("fault", fault.getMetricLabel());

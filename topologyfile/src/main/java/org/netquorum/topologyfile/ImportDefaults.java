@@ -10,11 +10,26 @@ import java.util.List;
  *     writer may have swapped the ends of undirected edges
  */
 public record ImportDefaults(
-    long capacityMbps, long delayMicros, List<String> regions, boolean portsAsWritten) {
+    long capacityMbps,
+    long delayMicros,
+    List<String> regions,
+    boolean portsAsWritten,
+    Units units) {
+  /** The units of the numbers whose key and value state none. With "", such a number is refused. */
+  public record Units(String capacity, String delay, String distance) {
+    public static final Units NONE = new Units("", "", "");
+  }
+
   public static final ImportDefaults STANDARD =
       new ImportDefaults(10_000, 1_000, List.of("default"), false);
 
+  public ImportDefaults(
+      long capacityMbps, long delayMicros, List<String> regions, boolean portsAsWritten) {
+    this(capacityMbps, delayMicros, regions, portsAsWritten, Units.NONE);
+  }
+
   public ImportDefaults {
+    LinkValues.validateUnits(units);
     if (capacityMbps < 1 || capacityMbps > LinkValues.MAX_CAPACITY_MBPS) {
       throw new IllegalArgumentException(
           "default capacity_mbps %d must be in the range 1 to %d"
@@ -31,6 +46,7 @@ public record ImportDefaults(
   }
 
   public ImportDefaults withRegions(List<String> newRegions) {
-    return new ImportDefaults(capacityMbps, delayMicros, List.copyOf(newRegions), portsAsWritten);
+    return new ImportDefaults(
+        capacityMbps, delayMicros, List.copyOf(newRegions), portsAsWritten, units);
   }
 }

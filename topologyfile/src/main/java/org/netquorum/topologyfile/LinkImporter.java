@@ -40,7 +40,7 @@ final class LinkImporter {
     this.nodes = nodes;
     this.defaults = defaults;
     this.summary = summary;
-    values = new LinkValues(summary);
+    values = new LinkValues(defaults.units(), summary);
     ports = new PortAssigner(stored, nodes.values().stream().map(ImportedNode::node), summary);
     nodes
         .values()

@@ -13,7 +13,7 @@ import org.netquorum.topologyfile.Element.Field;
 
 /**
  * Reads the capacity and the delay that an edge states. A unit is never guessed: it is part of the
- * key or of the value, or the edge is refused.
+ * key or of the value, or the user names it, or the edge is refused.
  */
 final class LinkValues {
   static final long MAX_CAPACITY_MBPS = 1_000_000_000;
@@ -76,10 +76,33 @@ final class LinkValues {
 
   private static final Pattern RATE_UNIT_PATTERN = Pattern.compile(RATE_UNIT);
 
+  private final Map<Quantity, String> defaultUnits;
   private final ImportSummary summary;
 
-  LinkValues(ImportSummary summary) {
+  LinkValues(ImportDefaults.Units units, ImportSummary summary) {
+    defaultUnits = mapUnits(units);
     this.summary = summary;
+  }
+
+  private static Map<Quantity, String> mapUnits(ImportDefaults.Units units) {
+    return Map.of(CAPACITY, units.capacity(), DELAY, units.delay(), DISTANCE, units.distance());
+  }
+
+  static void validateUnits(ImportDefaults.Units units) {
+    mapUnits(units)
+        .forEach((quantity, unit) -> {
+          if (!unit.isEmpty() && findFactor(quantity, unit) == null) {
+            throw new IllegalArgumentException(
+                "the %s unit \"%s\" must be one of %s"
+                    .formatted(
+                        quantity.name(),
+                        unit,
+                        quantity.factors().keySet().stream()
+                            .filter(known -> known.matches("[a-z]*[sm]"))
+                            .sorted()
+                            .toList()));
+          }
+        });
   }
 
   /** Returns null if the edge states no capacity. */
@@ -143,7 +166,7 @@ final class LinkValues {
     return result;
   }
 
-  private static BigDecimal convertValue(
+  private BigDecimal convertValue(
       Element edge, Field field, @Nullable String keyUnit, Quantity quantity)
       throws InvalidFileException {
     String number = field.value();
@@ -155,11 +178,14 @@ final class LinkValues {
           parts.group(2).isEmpty() && field.key().equalsIgnoreCase("LinkSpeed")
               ? edge.findText(Attribute.LINK_SPEED_UNITS)
               : parts.group(2);
+      unit = unit == null || unit.isEmpty() ? defaultUnits.get(quantity) : unit;
     }
     BigDecimal factor = unit == null ? null : findFactor(quantity, unit);
     if (factor == null) {
       throw edge.createValueException(
-          field, "has no known unit; state it as " + quantity.standardKey() + ", or remove it");
+          field,
+          "has no known unit; state it as %s, remove it, or use \"topology convert --%s-unit\" for bare numbers"
+              .formatted(quantity.standardKey(), quantity.name()));
     }
     BigDecimal value = Element.parseNumber(number);
     return checkRange(edge, field, value == null ? null : value.multiply(factor), quantity);

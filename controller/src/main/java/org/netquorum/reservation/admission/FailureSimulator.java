@@ -1,7 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.api.Reason;
-import org.netquorum.api.ApiException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -10,6 +8,8 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
@@ -97,7 +97,9 @@ public final class FailureSimulator {
     }
     Route route =
         PreemptiveSearch.findRoute(
-            bookings, path, fits -> search.findRoute(bookings, path, fits, /* isRestoration= */ true));
+            bookings,
+            path,
+            fits -> search.findRoute(bookings, path, fits, /* isRestoration= */ true));
     var selector = new VictimSelector(state, path, record.slot(), _ -> true);
     if (route == null
         || selector.selectVictims(Preemptor.listDirectedLinks(path, route))

@@ -1,5 +1,6 @@
 package org.netquorum.server.api;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpRequest;
@@ -19,7 +20,10 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
+import io.grpc.protobuf.services.ProtoReflectionService;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,8 +34,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.CallServiceGrpc;
@@ -160,6 +167,12 @@ public final class ApiServer implements AutoCloseable {
         .maxRequestLength(limits.getMaxTopologyBytes())
         .build(gateway);
     builder.serviceUnder("/v1/", gateway);
+    addStandardServices(
+        builder,
+        methods.keySet().stream()
+            .map(MethodDescriptor::extractFullServiceName)
+            .collect(Collectors.toSet()),
+        ready);
     addMonitoring(builder, authorizer, registry, ready);
     addWebPage(builder);
     server = builder.build();
@@ -185,12 +198,9 @@ public final class ApiServer implements AutoCloseable {
         GrpcService.builder()
             .addService(
                 ServerInterceptors.intercept(
-                    ServerServiceDefinition.builder(
-                            Objects.requireNonNull(descriptor.getServiceName()))
-                        .addMethod(
-                            RequestMarshaller.adaptMethod(
-                                GrpcProtocolErrors.requireOneMessage(method)))
-                        .build(),
+                    defineService(
+                        RequestMarshaller.adaptMethod(
+                            GrpcProtocolErrors.requireOneMessage(method))),
                     authorizer))
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .maxRequestMessageLength(maxBytes)
@@ -203,6 +213,43 @@ public final class ApiServer implements AutoCloseable {
         .maxRequestLength(isCallStream ? 0 : maxBytes)
         .path("/" + descriptor.getFullMethodName())
         .build(new RequestStreamingService(new GrpcProtocolErrors(service, descriptor.getType())));
+  }
+
+  /** Returns a service of one method. Reflection finds the whole schema through its descriptor. */
+  private static ServerServiceDefinition defineService(ServerMethodDefinition<?, ?> method) {
+    MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
+    return ServerServiceDefinition.builder(
+            ServiceDescriptor.newBuilder(Objects.requireNonNull(descriptor.getServiceName()))
+                .setSchemaDescriptor(descriptor.getSchemaDescriptor())
+                .addMethod(descriptor)
+                .build())
+        .addMethod(method)
+        .build();
+  }
+
+  /** Adds what generic tools expect. It reveals only the schema and the readiness, to anyone. */
+  @SuppressWarnings("deprecation") // Many clients know only version v1alpha of reflection.
+  private static void addStandardServices(
+      ServerBuilder builder, Set<String> serviceNames, BooleanSupplier ready) {
+    for (BindableService service :
+        List.of(
+            new HealthService(serviceNames, ready),
+            ProtoReflectionServiceV1.newInstance(),
+            ProtoReflectionService.newInstance())) {
+      builder.service(
+          GrpcService.builder()
+              .addService(service)
+              .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
+              .build(),
+          RequestStreamingService::new);
+    }
+    Supplier<String> document = Suppliers.memoize(OpenApiDocument::createJson);
+    builder.service(
+        "/openapi.json",
+        (context, _) ->
+            HttpResponse.of(
+                () -> HttpResponse.of(HttpStatus.OK, MediaType.JSON, document.get()),
+                context.blockingTaskExecutor()));
   }
 
   /** Answers a gRPC method that this version lacks with a reason, so that it is not retried. */

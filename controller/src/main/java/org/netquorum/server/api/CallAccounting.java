@@ -10,6 +10,7 @@ import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import com.linecorp.armeria.server.SimpleDecoratingHttpService;
 import io.grpc.Status;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -34,9 +35,12 @@ final class CallAccounting extends SimpleDecoratingHttpService {
   static void applyLimits(ServerBuilder builder, ApiLimits limits, MeterRegistry registry) {
     CallMemoryLimiter memory = new CallMemoryLimiter(limits.callBytes());
     LargeReplyLimiter largeReplies = new LargeReplyLimiter(limits.largeReplyBytes());
-    registry.gauge("netquorum.api.call.bytes", memory, CallMemoryLimiter::getTotalBytes);
-    registry.gauge(
-        "netquorum.api.large.reply.bytes", largeReplies, LargeReplyLimiter::getTotalBytes);
+    Gauge.builder("netquorum.api.call.bytes", memory::getTotalBytes)
+        .description("The memory that is charged to calls in progress")
+        .register(registry);
+    Gauge.builder("netquorum.api.large.reply.bytes", largeReplies::getTotalBytes)
+        .description("The memory that is allotted to large replies in progress")
+        .register(registry);
     builder
         // The acceptor thread can be ahead of the event loops, which evict connections.
         .maxNumConnections(2 * ConnectionLimiter.PROCESS.getLimit(ConnectionLimiter.Listener.API))

@@ -47,6 +47,7 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
     methodName = Objects.requireNonNull(method.getMethodDescriptor().getBareMethodName());
     durations =
         Timer.builder("netquorum.api.duration")
+            .description("The latency of the calls that reach a service")
             .tag("method", methodName)
             .serviceLevelObjectives(BUCKETS)
             .register(registry);
@@ -103,7 +104,11 @@ final class CallTracker<Q, R> implements ServerCallHandler<Q, R> {
     outcomeCounters
         .computeIfAbsent(
             outcome,
-            key -> registry.counter("netquorum.api.requests", "method", methodName, "outcome", key))
+            key ->
+                Counter.builder("netquorum.api.requests")
+                    .description("Calls that reached a service, by their outcome: OK or the reason")
+                    .tags("method", methodName, "outcome", key)
+                    .register(registry))
         .increment();
     durations.record(durationNanos, TimeUnit.NANOSECONDS);
   }

@@ -22,7 +22,11 @@ import org.netquorum.api.ViewServiceGrpc;
  * @param path matches the undecoded path; its one group, if any, is the value of pathField
  */
 record HttpRoute(
-    HttpMethod verb, Pattern path, @Nullable String pathField, MethodDescriptor<?, ?> method) {
+    HttpMethod verb,
+    String template,
+    Pattern path,
+    @Nullable String pathField,
+    MethodDescriptor<?, ?> method) {
   static final String INVENTORY_PATH = "/v1/inventory";
 
   static final List<HttpRoute> ALL =
@@ -52,7 +56,10 @@ record HttpRoute(
               "/v1/reservations/{id}/history",
               EventServiceGrpc.getGetHistoryMethod()),
           create(HttpMethod.GET, "/v1/events", EventServiceGrpc.getListEventsMethod()),
-          create(HttpMethod.POST, "/v1/simulations", ReservationServiceGrpc.getGetFailureImpactMethod()),
+          create(
+              HttpMethod.POST,
+              "/v1/simulations",
+              ReservationServiceGrpc.getGetFailureImpactMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
           create(
               HttpMethod.GET,
@@ -91,6 +98,10 @@ record HttpRoute(
     int start = template.indexOf('{');
     String pathField = start < 0 ? null : template.substring(start + 1, template.indexOf('}'));
     return new HttpRoute(
-        verb, Pattern.compile(template.replaceFirst("\\{\\w+}", "([^/]*)")), pathField, method);
+        verb,
+        template,
+        Pattern.compile(template.replaceFirst("\\{\\w+}", "([^/]*)")),
+        pathField,
+        method);
   }
 }

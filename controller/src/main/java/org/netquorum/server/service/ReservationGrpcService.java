@@ -1,8 +1,6 @@
 package org.netquorum.server.service;
 
 import io.grpc.Context;
-import org.netquorum.api.FailureScenario;
-import org.netquorum.api.FailureImpact;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.FailureImpact;
+import org.netquorum.api.FailureScenario;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
@@ -165,7 +165,9 @@ public final class ReservationGrpcService
     Replies.reply(
         observer,
         () ->
-            manager.getSimulations().simulateFailure(scenario, grant, Context.current()::isCancelled));
+            manager
+                .getSimulations()
+                .simulateFailure(scenario, grant, Context.current()::isCancelled));
   }
 
   private static void checkPriority(boolean hasPriority, int priority) {
