@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.WireCodec;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogStorage;
@@ -23,15 +24,20 @@ public final class SnapshotManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotManager.class);
   private static final int STAGGER_STEPS = 16;
 
+  /** A transfer counts as ended after this time without a request, which a slow link may need. */
+  private static final long TRANSFER_TIMEOUT_NANOS = 20_000 * Timing.MILLISECOND;
+
   private final Replica replica;
   private final LogStorage storage;
   private @Nullable SnapshotInfo newest;
   private long deliveredBytesAtSnapshot;
+  private long transferEndNanos;
   private boolean busy;
 
   public SnapshotManager(Replica replica, LogStorage storage) {
     this.replica = replica;
     this.storage = storage;
+    transferEndNanos = replica.getNanos();
   }
 
   public long getSnapshotIndex() {
@@ -77,15 +83,18 @@ public final class SnapshotManager {
   }
 
   /**
-   * Takes a snapshot once the log has grown by twice its size, which bounds both the write
-   * amplification and the replay after a restart. The threshold varies by controller id, so that
-   * controllers take theirs at different times.
+   * Takes a snapshot once the log has grown by twice its size, which bounds the write
+   * amplification. A large state gets one sooner, to bound the replay after a restart, but not
+   * while a peer reads the current one (journal/national-recovery.md). The threshold varies by
+   * controller id, so that controllers take theirs at different times.
    */
   public void takeSnapshotIfDue() {
-    long intervalBytes =
-        Math.max(
-            replica.options().limits().minSnapshotIntervalBytes(),
-            newest == null ? 0 : 2 * newest.sizeBytes());
+    long sizeBytes = newest == null ? 0 : newest.sizeBytes();
+    long minBytes = replica.options().limits().minSnapshotIntervalBytes();
+    long intervalBytes = Math.max(minBytes, 2 * sizeBytes);
+    if (replica.getNanos() - transferEndNanos >= 0) {
+      intervalBytes = Math.min(intervalBytes, Math.max(5 * minBytes / 2, sizeBytes / 3));
+    }
     int step = replica.getLocalId() * 7 % STAGGER_STEPS;
     intervalBytes += intervalBytes * step / (2 * STAGGER_STEPS);
     if (replica.commitTracker().getDeliveredBytes() - deliveredBytesAtSnapshot >= intervalBytes) {
@@ -111,6 +120,7 @@ public final class SnapshotManager {
       takeSnapshot();
       return;
     }
+    transferEndNanos = replica.getNanos() + TRANSFER_TIMEOUT_NANOS;
     int maxBytes = replica.options().limits().getChunkBytes();
     storage.readSnapshotChunk(
         snapshot,

@@ -1,5 +1,8 @@
 package org.netquorum.consensus.snapshot;
 
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.WireCodec;
@@ -10,16 +13,22 @@ import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.SnapshotRecord;
 
 /**
- * Pulls an offered snapshot one chunk at a time. The leader repeats its offer with every heartbeat,
- * which drives the retries. A snapshot is committed state, so it is valid in any term.
+ * Pulls an offered snapshot in chunks, several at a time on a fast link. The leader repeats its
+ * offer with every heartbeat, which drives the retries. A snapshot is committed state, so it is
+ * valid in any term.
  */
 public final class SnapshotReceiver {
   private static final long RETRY_NANOS = 500 * Timing.MILLISECOND;
 
+  /** The chunks in flight stay within half of a connection's queue. */
+  private static final int MAX_WINDOW_COUNT = 4;
+
+  /** After a slower chunk, the window has one again, so that heartbeats wait behind no more. */
+  private static final long FAST_CHUNK_NANOS = 150 * Timing.MILLISECOND;
+
   private enum Phase {
     IDLE,
     REQUESTING,
-    WRITING,
     RECEIVED,
     INSTALLING
   }
@@ -31,6 +40,16 @@ public final class SnapshotReceiver {
   private SnapshotRecord snapshot = SnapshotRecord.getDefaultInstance();
   private int sourceId;
   private long offset;
+
+  /** The end of the requested chunks. */
+  private long requestedOffset;
+
+  /** By offset: the chunks that overtook an earlier one. */
+  private final Map<Long, ByteString> earlyChunks = new HashMap<>();
+
+  private int windowCount;
+  private int writingCount;
+  private long progressNanos;
   private long requestedNanos;
 
   public SnapshotReceiver(Replica replica, LogStorage storage, SnapshotManager snapshots) {
@@ -45,13 +64,14 @@ public final class SnapshotReceiver {
   }
 
   public void acceptOffer(int leaderId, SnapshotRecord offered) {
-    if (phase == Phase.WRITING || phase == Phase.INSTALLING) {
+    if (writingCount > 0 || phase == Phase.INSTALLING) {
       return;
     }
     if (phase == Phase.IDLE || leaderId != sourceId || !offered.equals(snapshot)) {
       sourceId = leaderId;
       snapshot = offered;
       offset = 0;
+      progressNanos = replica.getNanos();
       requestChunk();
     } else if (phase == Phase.RECEIVED) {
       installSnapshot();
@@ -67,29 +87,55 @@ public final class SnapshotReceiver {
     }
     if (phase != Phase.REQUESTING
         || senderId != sourceId
-        || chunk.getOffset() != offset
+        || chunk.getOffset() < offset
+        || chunk.getOffset() > requestedOffset
         || chunk.getContent().isEmpty()
         || !chunk.getSnapshot().equals(snapshot)) {
       return;
     }
-    phase = Phase.WRITING;
-    storage.writeReceivedChunk(
-        offset,
-        chunk.getContent(),
-        () -> {
-          offset += chunk.getContent().size();
-          if (offset < snapshot.getSizeBytes()) {
-            requestChunk();
-          } else {
-            // The next offer starts the installation, which proves that this is still a follower.
-            phase = Phase.RECEIVED;
-          }
-        });
+    earlyChunks.put(chunk.getOffset(), chunk.getContent());
+    for (ByteString content; (content = earlyChunks.remove(offset)) != null; ) {
+      writeChunk(content);
+    }
   }
 
+  private void writeChunk(ByteString content) {
+    long nowNanos = replica.getNanos();
+    windowCount =
+        nowNanos - progressNanos < FAST_CHUNK_NANOS
+            ? Math.min(windowCount + 1, MAX_WINDOW_COUNT)
+            : 1;
+    progressNanos = nowNanos;
+    int chunkBytes = content.size();
+    offset += chunkBytes;
+    writingCount++;
+    storage.writeReceivedChunk(offset - chunkBytes, content, () -> finishWrite(chunkBytes));
+  }
+
+  /** All chunks but the last have the same size. */
+  private void finishWrite(int chunkBytes) {
+    writingCount--;
+    if (offset >= snapshot.getSizeBytes()) {
+      // The next offer starts the installation, which proves that this is still a follower.
+      phase = writingCount == 0 ? Phase.RECEIVED : phase;
+      return;
+    }
+    long windowEnd = offset + (long) (windowCount - writingCount) * chunkBytes;
+    for (requestedOffset = Math.max(requestedOffset, offset);
+        requestedOffset < Math.min(windowEnd, snapshot.getSizeBytes());
+        requestedOffset += chunkBytes) {
+      requestedNanos = replica.getNanos();
+      sendRequest(ChunkRequest.newBuilder().setOffset(requestedOffset));
+    }
+  }
+
+  /** Starts again from the first missing chunk. */
   private void requestChunk() {
     phase = Phase.REQUESTING;
     requestedNanos = replica.getNanos();
+    requestedOffset = offset;
+    earlyChunks.clear();
+    windowCount = 1;
     sendRequest(ChunkRequest.newBuilder().setOffset(offset));
   }
 

@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
@@ -169,6 +171,27 @@ class DiskScenarioTest {
       scenario.getController(id).damageDisk(DiskState::corruptSnapshot);
     }
     scenario.assertRecovers();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 4", "200, 1"})
+  void snapshotIsPulledInAWindowUnlessChunksAreSlow(int roundTripMillis, int expectedWindowCount) {
+    var limits = new ConsensusOptions.Limits(40, 1500, 6000, 16);
+    Scenario scenario =
+        new Scenario(ClusterSettings.create(3).withOptions(options -> options.withLimits(limits)));
+    scenario.runTraffic(1, 2, 4000);
+    scenario.network.setRoundTripMillis((_, _) -> roundTripMillis);
+    AtomicInteger unansweredCount = new AtomicInteger();
+    AtomicInteger maxCount = new AtomicInteger();
+    scenario.network.setDropFilter((_, _, message) -> {
+      unansweredCount.addAndGet(message.hasChunkRequest() ? 1 : message.hasChunkReply() ? -1 : 0);
+      maxCount.accumulateAndGet(unansweredCount.get(), Math::max);
+      return false;
+    });
+    scenario.restartControllers(List.of(3), SimulatedController::wipeDisk);
+    scenario.runFor(50L * roundTripMillis);
+    scenario.waitUntil(scenario.getController(3).getLog()::isReady);
+    assertEquals(expectedWindowCount, maxCount.get());
   }
 
   @Test
