@@ -90,6 +90,7 @@ public final class ControllerAssembly {
 
   private final Scheduler stateThread;
   private final Executor backgroundPool;
+  private final Executor searchPool;
   private final PeerTransport network;
   private final HealthMonitor health;
   private final ConsensusModule log;
@@ -116,6 +117,7 @@ public final class ControllerAssembly {
     stateThread = environment.getScheduler(ControllerThread.STATE);
     Scheduler switchThread = environment.getScheduler(ControllerThread.SWITCH);
     backgroundPool = environment.getPool(WorkerPool.BACKGROUND);
+    searchPool = environment.getPool(WorkerPool.SEARCH);
     PeerTransport transport = environment.getPeerTransport();
     Scheduler consensusThread = environment.getScheduler(ControllerThread.CONSENSUS);
     health = new HealthMonitor(config.id(), transport.getHealth(), consensusThread);
@@ -187,7 +189,7 @@ public final class ControllerAssembly {
                 pathFinders,
                 view.getLinkStates(),
                 view.getSwitchStates(),
-                environment.getPool(WorkerPool.SEARCH),
+                searchPool,
                 environment.getPool(WorkerPool.LONG_SEARCH)),
             flowCacheLag,
             heaps::getSmallestHeap,
@@ -202,9 +204,7 @@ public final class ControllerAssembly {
             proposals,
             migratingState,
             new Admission.Routing(
-                reservations.getLeaderPathSearch(),
-                environment.getPool(WorkerPool.SEARCH),
-                view.getSwitchStates()));
+                reservations.getLeaderPathSearch(), searchPool, view.getSwitchStates()));
     admission.setMemoryBudget(reservations.getStateLimit()::getBudget);
     admission.start();
     ownership =
@@ -391,6 +391,7 @@ public final class ControllerAssembly {
             tokens.service()),
         new ClusterGrpcService(
             stateThread,
+            searchPool,
             status,
             lifecycle,
             new BackupExporter(

@@ -141,6 +141,10 @@ public final class FailureScanner implements ReservationTable.Listener {
       removeCandidate(slot);
     } else if (after.getPhase() == Phase.DOWN || (after.lacksStandby() && after.isConfirmed())) {
       candidates.set(slot);
+    } else if (!after.isConfirmed() && !log.isReady()) {
+      // A replay of the log has no view to test the path against.
+      candidates.set(slot);
+      needsScan = true;
     } else if (!after.isConfirmed() && share.findNextSlot(slot) == slot) {
       ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
       if (pathHealth.needsPath(record)) {

@@ -3,6 +3,7 @@ package org.netquorum.server.service;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
@@ -27,13 +28,20 @@ import org.netquorum.server.status.StatusReporter;
 /** The API of the cluster's status and lifecycle. */
 public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
   private final Scheduler stateThread;
+  private final Executor scanPool;
   private final StatusReporter status;
   private final Lifecycle lifecycle;
   private final BackupExporter backups;
 
+  /** {@code scanPool} visits all links for a status, and must have only short tasks. */
   public ClusterGrpcService(
-      Scheduler stateThread, StatusReporter status, Lifecycle lifecycle, BackupExporter backups) {
+      Scheduler stateThread,
+      Executor scanPool,
+      StatusReporter status,
+      Lifecycle lifecycle,
+      BackupExporter backups) {
     this.stateThread = stateThread;
+    this.scanPool = scanPool;
     this.status = status;
     this.lifecycle = lifecycle;
     this.backups = backups;
@@ -45,7 +53,8 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
     Replies.reply(
         observer,
         () ->
-            CompletableFuture.supplyAsync(status::getStatus, stateThread)
+            CompletableFuture.supplyAsync(status::summarizeView, scanPool)
+                .thenApplyAsync(status::getStatus, stateThread)
                 .thenApply(full -> seesNetwork ? full : extractReadiness(full)));
   }
 

@@ -2,11 +2,11 @@ package org.netquorum.server.status;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.PathVersion;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -60,13 +60,19 @@ final class PathMonitor implements ReservationTable.Listener {
   }
 
   private boolean hasInvalidPath(int slot) {
-    ReservationRecord record = reservations.getRecord(slot);
-    if (record == null || record.phase() == ReservationRecord.Phase.RELEASED) {
+    EncodedRecord record = reservations.viewRecord(slot);
+    if (record == null || record.getPhase() != ReservationRecord.Phase.ACTIVE) {
       return false;
     }
-    PathVersion path = record.getCurrentPath();
-    return path != null
-        && (inventory.getPathDelayMicros(path.links()) > record.demand().maxDelayMicros()
-            || Arrays.stream(path.links()).anyMatch(inventory::isLinkRemoved));
+    int path = record.getLastPath(LegRole.FORWARD_PRIMARY);
+    long delayMicros = 0;
+    for (int hop = 0; hop < record.getHopCount(path); hop++) {
+      int link = record.getLink(path, hop);
+      if (inventory.isLinkRemoved(link)) {
+        return true;
+      }
+      delayMicros += inventory.getDelayMicros(link);
+    }
+    return delayMicros > record.decodeDemand().maxDelayMicros();
   }
 }
