@@ -31,10 +31,13 @@ final class LinksCommand extends ClientCommand<ListLinksResponse> {
       description = "Only the N directions with the highest booked share.")
   private @Nullable Integer fullestCount;
 
+  @Option(names = "--down", description = "Only the links that are down.")
+  private boolean requiresDown;
+
   @Override
   ListLinksResponse sendRequest(NetquorumClient client) {
     ListLinksRequest.Builder request =
-        ListLinksRequest.newBuilder().setSwitch(switchId).setPort(port);
+        ListLinksRequest.newBuilder().setSwitch(switchId).setPort(port).setDown(requiresDown);
     if (fullestCount != null) {
       if (fullestCount < 1) {
         throw new ParameterException(

@@ -18,6 +18,10 @@ import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.DrainResponse;
+import org.netquorum.api.Event;
+import org.netquorum.api.EventPage;
+import org.netquorum.api.EventServiceGrpc;
+import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
@@ -25,6 +29,7 @@ import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
+import org.netquorum.api.Node;
 import org.netquorum.api.Quorum;
 import org.netquorum.api.QuorumServiceGrpc;
 import org.netquorum.api.Quorums;
@@ -33,6 +38,7 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
+import org.netquorum.api.Topology;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.token.TokenSource;
@@ -48,6 +54,8 @@ final class StubServices {
   volatile List<String> problems = List.of("unknown switch " + MARKUP);
   volatile int viewAgeMillis = 120;
   volatile String apiUrl = "";
+  volatile Topology inventory =
+      Topology.newBuilder().addNodes(Node.newBuilder().setId(MARKUP).setRegion(MARKUP)).build();
 
   /** The reasons with which the next drain calls fail. */
   final Queue<Reason> drainFailures = new ConcurrentLinkedQueue<>();
@@ -68,6 +76,9 @@ final class StubServices {
                 QuorumServiceGrpc.getSetQuorumMethod(),
                 request -> Quorum.newBuilder().setClass_(request.getClass_()).build()),
             bindMethod(InventoryServiceGrpc.getListLinksMethod(), this::listLinks),
+            bindMethod(InventoryServiceGrpc.getGetInventoryMethod(), _ -> inventory),
+            bindMethod(EventServiceGrpc.getListEventsMethod(), _ -> createEvents()),
+            bindMethod(EventServiceGrpc.getGetHistoryMethod(), this::readHistory),
             bindMethod(
                 ReservationServiceGrpc.getReserveMethod(),
                 request -> createReservation(request.getId())),
@@ -191,6 +202,26 @@ final class StubServices {
       quorums.addHistory(quorum).addQuorums(quorum);
     }
     return quorums.build();
+  }
+
+  private static EventPage createEvents() {
+    return EventPage.newBuilder()
+        .addEvents(
+            Event.newBuilder()
+                .setNumber(1)
+                .setTime("2027-01-09T21:30:00.250Z")
+                .setKind(Event.Kind.TOKEN_CREATED)
+                .setToken(MARKUP)
+                .setActor(MARKUP)
+                .addChanges(Event.Change.newBuilder().setField("role").setNewValue(MARKUP)))
+        .build();
+  }
+
+  private EventPage readHistory(GetHistoryRequest request) {
+    if (request.getId().startsWith("missing")) {
+      throw new NetquorumException(Reason.NOT_FOUND, "no event has that id");
+    }
+    return createEvents();
   }
 
   private ListLinksResponse listLinks(ListLinksRequest request) {

@@ -3,22 +3,19 @@ package org.netquorum.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.security.auth.module.UnixSystem;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.security.CertificateAuthority;
@@ -26,84 +23,17 @@ import org.netquorum.security.PemFiles;
 import org.netquorum.security.Role;
 import org.netquorum.security.TokenFile;
 import org.netquorum.server.api.ApiServer;
+import org.netquorum.topologyfile.Shape;
+import org.netquorum.topologyfile.TopologyGenerator;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Drives the web page in headless Chromium. */
 @Timeout(120)
 @Tag("cluster")
-class WebPageTest {
+class WebPageTest extends BrowserFixture {
   private final StubServices services = new StubServices();
-  private ChromeDriver browser;
-
-  private static Path findProgram(String name) {
-    Optional<Path> program =
-        Stream.of(System.getenv("PATH").split(":"))
-            .map(directory -> Path.of(directory, name))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(program.isPresent(), name + " is not on PATH");
-    return program.orElseThrow();
-  }
-
-  @BeforeEach
-  void startBrowser() {
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(findProgram("chromium").toFile())
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--window-size=1280,1100");
-    if (new UnixSystem().getUid() == 0) {
-      options.addArguments("--no-sandbox");
-    }
-    options.setAcceptInsecureCerts(true);
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(findProgram("chromedriver").toFile())
-                .build(),
-            options);
-  }
-
-  @AfterEach
-  void stopBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
-  }
-
-  private void waitForText(String elementId, String text) throws InterruptedException {
-    while (!browser.findElement(By.id(elementId)).getText().contains(text)) {
-      Thread.sleep(50);
-    }
-  }
-
-  private String getText(String selector) {
-    return (String)
-        browser.executeScript("return document.querySelector(arguments[0]).textContent", selector);
-  }
-
-  private void showReservation(String id) {
-    WebElement input = browser.findElement(By.id("reservation-id"));
-    input.clear();
-    input.sendKeys(id, Keys.ENTER);
-  }
-
-  private int countElements(String selector) {
-    return browser.findElements(By.cssSelector(selector)).size();
-  }
 
   @Test
   void pageShowsTheClusterAndKeepsUserTextAsText() throws Exception {
@@ -118,10 +48,12 @@ class WebPageTest {
       assertEquals(8, countElements("#quorum-charts .series"));
       assertEquals(8, countElements("#reservations button"));
 
-      browser.findElement(By.cssSelector("button[value=r3]")).click();
+      clickButton("button[value=r3]");
       waitForText("path", "via-r3");
       showReservation("missing/../<img src=x>");
       waitForText("path", "NOT_FOUND: no reservation has the id missing/../<img src=x>");
+      waitForText("events", "<img src=x>");
+      waitForText("map-children", "<img src=x>");
       assertEquals(0, countElements("img"));
 
       services.hasQuorum = false;
@@ -235,8 +167,13 @@ class WebPageTest {
       waitForText("links", "95.0%");
       waitForText("quorums", "adaptive");
       waitForText("readiness", "ready");
+      waitForText("breadcrumbs", "Network");
+      waitForText("failures", "b:0");
+      waitForText("events", "token created");
     }
-    for (String id : List.of("status", "quorums", "links", "reservations", "path")) {
+    for (String id :
+        List.of(
+            "status", "quorums", "links", "reservations", "path", "map", "failures", "events")) {
       waitForText(id, "The controller that serves this page does not answer. No update since");
       assertTrue(getText("#" + id + " .data-age").matches(" \\(the data is \\d+ s old\\)"));
     }
@@ -269,6 +206,28 @@ class WebPageTest {
       assertEquals(List.of("hidden", "no status"), browser.executeScript("return observations"));
       resumed.complete(null);
       waitForText("readiness", "ready");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mapOfThirtyThousandSwitchesLeadsToASwitchThroughSmallLevels(Shape shape) throws Exception {
+    services.inventory = TopologyGenerator.generate(30_000, 8, shape, 1).topology();
+    try (ApiServer server = services.startServer(null)) {
+      browser.get("http://127.0.0.1:" + server.getPort());
+      waitForText("breadcrumbs", "Network");
+      assertEquals(8, listMapLabels("node").size());
+      while (!listMapLabels("node.group.inside").isEmpty()) {
+        clickMap("node.group.inside");
+        assertTrue(listMapLabels("node.inside").size() <= 48);
+      }
+      assertFalse(listMapLabels("node.switch.inside").isEmpty());
+
+      browser.findElement(By.id("switch-id")).sendKeys("miami-edge-700", Keys.ENTER);
+      assertEquals(List.of("edge-700"), listMapLabels("node.marked"));
+      assertTrue(getText("#breadcrumbs").startsWith("Networkmiami"));
+      assertEquals(
+          1, services.requests.stream().filter(GetInventoryRequest.class::isInstance).count());
     }
   }
 

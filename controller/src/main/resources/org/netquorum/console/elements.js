@@ -1,5 +1,10 @@
 // Creates DOM elements. Strings always become text nodes, never markup.
 
+export const getElement = (id) => document.getElementById(id);
+export const formatNumber = (number) => number.toLocaleString("en-US");
+export const formatCount = (count, noun, plural = `${noun}s`) => `${formatNumber(count)} ${count === 1 ? noun : plural}`;
+export const formatLink = (link) => `${link.source}:${link.source_port} \u2013 ${link.target}:${link.target_port}`;
+
 export function createElement(tag, attributes, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
@@ -12,6 +17,21 @@ function fillElement(element, attributes, children) {
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   element.append(...children);
   return element;
+}
+
+// Returns a button whose click passes value to the handler of that action in console.js.
+export function createAction(action, value, label) {
+  return createElement("button", { type: "button", "data-action": action, value }, label);
+}
+
+// Keeps an unchanged child, whose buttons would otherwise lose the keyboard focus.
+export function updateChildren(id, ...children) {
+  const container = getElement(id);
+  if (children.length !== container.childNodes.length) {
+    container.replaceChildren(...children);
+    return;
+  }
+  [...container.childNodes].forEach((old, index) => old.isEqualNode(children[index]) || old.replaceWith(children[index]));
 }
 
 export function createTable(headings, rows) {
@@ -29,8 +49,10 @@ export function createRowNote(description, rowCount, totalCount, isComplete) {
   return isComplete ? [] : [createElement("p", { class: "muted row-note" }, `Showing the ${description} ${rowCount}${total}.`)];
 }
 
-export function formatTime(epochMillis) {
-  return new Date(epochMillis).toLocaleTimeString([], { hour12: false });
+// Omits the date of today.
+export function formatTime(time) {
+  const date = new Date(time);
+  return date[date.toDateString() === new Date().toDateString() ? "toLocaleTimeString" : "toLocaleString"]([], { hour12: false });
 }
 
 // Draws each of series, {name, points: [[epochMillis, value]]}, as steps from startMillis to endMillis.

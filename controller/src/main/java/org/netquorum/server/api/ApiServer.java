@@ -13,7 +13,6 @@ import com.linecorp.armeria.common.grpc.GrpcSerializationFormats;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerBuilder;
 import com.linecorp.armeria.server.ServiceRequestContext;
-import com.linecorp.armeria.server.file.FileService;
 import com.linecorp.armeria.server.grpc.GrpcService;
 import io.grpc.BindableService;
 import io.grpc.MethodDescriptor;
@@ -174,7 +173,7 @@ public final class ApiServer implements AutoCloseable {
             .collect(Collectors.toSet()),
         ready);
     addMonitoring(builder, authorizer, registry, ready);
-    addWebPage(builder);
+    WebPage.addRoutes(builder);
     server = builder.build();
   }
 
@@ -287,21 +286,6 @@ public final class ApiServer implements AutoCloseable {
               () -> HttpResponse.of(HttpStatus.OK, textFormat, registry.scrape()),
               context.blockingTaskExecutor());
         });
-  }
-
-  private static void addWebPage(ServerBuilder builder) {
-    builder.serviceUnder(
-        "/",
-        FileService.builder(ApiServer.class.getClassLoader(), "org/netquorum/console")
-            .setHeader(
-                HttpHeaderNames.CONTENT_SECURITY_POLICY,
-                "default-src 'self'; frame-ancestors 'none'; form-action 'none'")
-            .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
-            .setHeader(HttpHeaderNames.CACHE_CONTROL, "no-cache")
-            .build()
-            .orElse((context, request) ->
-                HttpResponse.ofFailure(HttpErrors.createPathError(context.path())))
-            .decorate(RequestStreamingService::new));
   }
 
   /** Starts listening, and returns when the port is bound. */

@@ -153,7 +153,12 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           Function<LinkBookings, ListLinksResponse> encode =
               bookings -> {
                 ListLinksResponse.Builder page =
-                    encodePage(bookings, selectLinks(bookings, request), offset, pageSize);
+                    encodePage(
+                        bookings,
+                        selectLinks(bookings, request),
+                        request.getDown(),
+                        offset,
+                        pageSize);
                 if (offset == 0 && !request.getSwitch().isEmpty()) {
                   int switchIndex = bookings.getInventory().findSwitch(request.getSwitch());
                   SwitchBookingEncoder.addBookings(bookings, switchIndex, request.getPort(), page);
@@ -221,12 +226,13 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   /** {@code links} includes removed links, so that a removal does not shift the following pages. */
   private ListLinksResponse.Builder encodePage(
-      LinkBookings bookings, int[] links, int offset, int pageSize) {
+      LinkBookings bookings, int[] links, boolean requiresDown, int offset, int pageSize) {
     Inventory inventory = bookings.getInventory();
     ListLinksResponse.Builder response = ListLinksResponse.newBuilder();
     for (int position = offset; position < links.length; position++) {
       int link = links[position];
-      if (inventory.isLinkRemoved(link)) {
+      boolean isDown = linkStates.getReportedState(link) == LinkState.DOWN;
+      if (inventory.isLinkRemoved(link) || (requiresDown && !isDown)) {
         continue;
       }
       if (response.getLinksCount() == pageSize) {
@@ -241,7 +247,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
               .setTargetPort(inventory.getTargetPort(link))
               .setCapacityMbps(inventory.getCapacityMbps(link))
               .setDelayUs(inventory.getDelayMicros(link))
-              .setDown(linkStates.getReportedState(link) == LinkState.DOWN)
+              .setDown(isDown)
               .setReservedMbps(bookings.getReservedMbps(link))
               .setRetiringMbps(bookings.getBookedMbps(link) - bookings.getReservedMbps(link)));
     }
