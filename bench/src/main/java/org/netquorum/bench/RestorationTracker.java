@@ -73,6 +73,7 @@ final class RestorationTracker {
   private final SequencedMap<String, Outage> outages = new LinkedHashMap<>();
   private final RestorationFloor floor = new RestorationFloor();
   private final RestorationFloor switchoverFloor = new RestorationFloor();
+  private final TracePacer pacer = new TracePacer();
   private final IntSet failedElements = new IntOpenHashSet();
   private final Int2LongOpenHashMap repairMicros = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap ingressWriteMicros = new Long2LongOpenHashMap();
@@ -126,6 +127,7 @@ final class RestorationTracker {
     }
     Int2ObjectOpenHashMap<Change> failures = new Int2ObjectOpenHashMap<>();
     for (Change change; (change = changes.poll()) != null; ) {
+      pacer.stop();
       if (change.up()) {
         repairMicros.put(change.element(), change.timeMicros());
         failedElements.remove(change.element());
@@ -135,7 +137,11 @@ final class RestorationTracker {
       }
     }
     if (!failures.isEmpty()) {
+      boolean isOnlyFailure = outages.isEmpty();
       reservations.getRoutes().forEach(route -> findOutage(route, failures));
+      if (isOnlyFailure) {
+        pacer.start(outages.size(), MicrosClock.getMicros());
+      }
     }
     ingressEvents.readEvents(this::recordIngressEvent);
     counts.putIfAbsent("released_count", 0L);
@@ -149,13 +155,18 @@ final class RestorationTracker {
           return isReleased;
         });
     List<Outage> candidates = new ArrayList<>();
+    int remainingTraceCount = pacer.getMaxTraceCount();
     int unchangedCount = 0;
+    int changedCount = 0;
     for (Outage outage : outages.values()) {
-      if (getIngressMicros(outage) > outage.tracedMicros
-          || unchangedCount++ < UNCHANGED_TRACE_COUNT) {
+      boolean isChanged = getIngressMicros(outage) > outage.tracedMicros;
+      changedCount += isChanged ? 1 : 0;
+      if ((isChanged || unchangedCount++ < UNCHANGED_TRACE_COUNT)
+          && (outage.route.isProtected() || remainingTraceCount-- > 0)) {
         candidates.add(outage);
       }
     }
+    pacer.recordProgress(changedCount, MicrosClock.getMicros());
     candidates.forEach(outage -> outages.putLast(outage.route.id(), outage));
     traceOutages(candidates);
   }

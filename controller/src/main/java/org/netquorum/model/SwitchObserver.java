@@ -52,8 +52,8 @@ public interface SwitchObserver {
   /** See {@link SwitchStateTable#getOverridingRules}; {@code encodedRules} may be empty. */
   default void onOverridingRulesListed(int switchIndex, ByteString encodedRules) {}
 
-  /** Returns how much later than usual the next probe of a switch should be sent. */
-  default long getProbeExtensionNanos() {
+  /** Returns how much later than usual the next probe of a switch at that distance is sent. */
+  default long getProbeExtensionNanos(long roundTripNanos) {
     return 0;
   }
 

@@ -94,7 +94,13 @@ public final class Southbound {
     this.switchScheduler = switchScheduler;
     this.log = log;
     Executor toStateThread = new ThreadHandoff(switchScheduler, logScheduler);
-    Executor toSwitchThread = new ThreadHandoff(logScheduler, switchScheduler);
+    // A batch is one task, so no rule is written for a part of a change.
+    TimeSlicedExecutor batches = new TimeSlicedExecutor(switchScheduler);
+    Executor toSwitchThread =
+        new ThreadHandoff(
+            logScheduler,
+            batch ->
+                switchScheduler.execute(() -> batches.execute(batch, /* isForeground= */ true)));
     hopExchange = new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId(), health);
     linkProbes = new LinkProbes(switchScheduler, reservations::getInventory, observer);
     SwitchContext context =

@@ -530,7 +530,7 @@ public final class FakeController
   }
 
   @Override
-  public long getProbeExtensionNanos() {
+  public long getProbeExtensionNanos(long roundTripNanos) {
     return probeExtensionNanos;
   }
 

@@ -16,6 +16,15 @@ import org.netquorum.runtime.Scheduler;
 final class ProbeScheduler {
   private static final long TICK_NANOS = 20_000_000;
 
+  /** Flapping ports get this many prompt probes, and one more per tick. */
+  private static final int MAX_FLAP_PERMIT_COUNT = 500;
+
+  /**
+   * The others must keep their carrier this long, which few do in a storm. It leaves time for the
+   * probe while a request waits for the link.
+   */
+  private static final long STABLE_CARRIER_NANOS = 800_000_000;
+
   /** Each has its own queue and rate, so that none delays another. */
   enum Priority {
     /** 20,000 a second: links that wait for their first verification. */
@@ -57,6 +66,7 @@ final class ProbeScheduler {
           Comparator.<Task>comparingLong(task -> task.dueNanos)
               .thenComparingLong(task -> task.timerNumber));
   private long timerCount;
+  private int flapPermitCount = MAX_FLAP_PERMIT_COUNT;
 
   ProbeScheduler(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -76,6 +86,13 @@ final class ProbeScheduler {
 
   /** Replaces the pending step of {@code task}. The step may run within this call. */
   void runSoon(Task task, Priority priority) {
+    if (priority == Priority.FLAPPING) {
+      if (flapPermitCount == 0) {
+        runAfter(task, Priority.BACKGROUND, STABLE_CARRIER_NANOS);
+        return;
+      }
+      flapPermitCount--;
+    }
     cancel(task);
     RateLimitedQueue queue = Objects.requireNonNull(queues.get(priority));
     if (queue.remainingStepCount > 0 && queue.tasks.isEmpty()) {
@@ -108,6 +125,7 @@ final class ProbeScheduler {
 
   private void tick() {
     long nowNanos = scheduler.getNanos();
+    flapPermitCount = Math.min(flapPermitCount + 1, MAX_FLAP_PERMIT_COUNT);
     while (!timers.isEmpty() && timers.first().dueNanos <= nowNanos) {
       Task task = timers.removeFirst();
       task.timerNumber = 0;

@@ -396,6 +396,10 @@ final class IngressEntry extends RuleEntry {
       changeNumber = table.getRevalidations().recordChange();
     }
     super.onSucceeded(change);
+    if (change.command() instanceof AddRule(FlowRule rule)
+        && !IngressState.hasLegacyPriority(rule)) {
+      convertedRule = rule;
+    }
     updateCoverage();
   }
 

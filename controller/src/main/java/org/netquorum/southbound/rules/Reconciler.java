@@ -45,6 +45,9 @@ public final class Reconciler {
    */
   private static final int BACKGROUND_DIVISOR = 4;
 
+  /** Entries that need no command take no part of the window, so this bounds one flush. */
+  private static final int MAX_CONVERGED_COUNT = 512;
+
   private final Scheduler scheduler;
   private final TimeSlicedExecutor ruleTasks;
   private final OwnedSwitch owned;
@@ -75,6 +78,7 @@ public final class Reconciler {
 
   private @Nullable Runnable afterDeletionsTask;
   private long awaitedDueNanos;
+  private int convergedCount;
   private boolean isTurnOfRequests;
   private boolean isFlushScheduled;
   private boolean isFlushInForeground;
@@ -220,9 +224,9 @@ public final class Reconciler {
     return true;
   }
 
-  /** A flush for a client's write overtakes those of other switches for background moves. */
+  /** A flush for a switchover or a client's write overtakes those for background moves. */
   private void scheduleFlush() {
-    boolean isForeground = !requested.isEmpty();
+    boolean isForeground = !urgent.isEmpty() || !requested.isEmpty();
     if (!isFlushScheduled || (isForeground && !isFlushInForeground)) {
       isFlushScheduled = true;
       isFlushInForeground = isForeground;
@@ -265,6 +269,7 @@ public final class Reconciler {
 
   private void sendBatch() {
     int freeCount = writer.getFreeCount();
+    convergedCount = 0;
     sendWaiting();
     sendQueued(urgent.isEmpty() ? allocateDeletionShare(freeCount) : 0);
     if (startsBatchForDeletions || writer.hasOpenBatch()) {
@@ -277,10 +282,14 @@ public final class Reconciler {
       sendRetries(Math.max(0, writer.getFreeCount() - Math.ceilDiv(freeCount, BACKGROUND_DIVISOR)));
       sendWaiting();
     }
+    boolean isInterrupted = convergedCount >= MAX_CONVERGED_COUNT;
     if (writer.hasOpenBatch()) {
       writer.endBatch(hasBacklog);
-    } else if (writer.getInFlightCount() == 0) {
+    } else if (writer.getInFlightCount() == 0 && !isInterrupted) {
       markDifferenceWritten();
+    }
+    if (isInterrupted) {
+      scheduleFlush();
     }
   }
 
@@ -301,7 +310,7 @@ public final class Reconciler {
   }
 
   private void sendQueued(int reservedCount) {
-    while (writer.getFreeCount() > reservedCount) {
+    while (writer.getFreeCount() > reservedCount && convergedCount < MAX_CONVERGED_COUNT) {
       TableEntry entry = pollQueued();
       if (entry != null) {
         backlogDetector.onDequeued();
@@ -354,6 +363,7 @@ public final class Reconciler {
     entry.stage = Stage.IDLE;
     TableChange change = entry.findNextChange();
     if (change == null) {
+      convergedCount++;
       refusals.removeIfConverged(entry);
       return;
     }

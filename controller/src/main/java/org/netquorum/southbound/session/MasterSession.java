@@ -324,7 +324,12 @@ final class MasterSession {
   private void onBarrierPassed() {
     barrierPassed = true;
     owned.recordStep(Takeover.Step.RECORDS_LOADED);
-    reconcileIfReady();
+    scheduleReconciliation();
+  }
+
+  /** All switches of a takeover become ready in one task, and each has a whole table to compare. */
+  void scheduleReconciliation() {
+    context.ruleTasks().execute(this::reconcileIfReady, /* isForeground= */ false);
   }
 
   private void readTables() {
@@ -341,7 +346,7 @@ final class MasterSession {
   }
 
   /** Starts writing the difference once both the switch's tables and the records are complete. */
-  void reconcileIfReady() {
+  private void reconcileIfReady() {
     if (contents.getEntryCount() > TableContents.MAX_ENTRY_COUNT) {
       session.close(
           "the switch lists more than " + TableContents.MAX_ENTRY_COUNT + " rules and meters");

@@ -134,7 +134,7 @@ public final class OwnedSwitch {
     recordsLoaded = true;
     recordStep(Takeover.Step.RECORDS_LOADED);
     if (master != null) {
-      master.reconcileIfReady();
+      master.scheduleReconciliation();
     }
   }
 

@@ -233,7 +233,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   }
 
   private long getProbePeriodNanos() {
-    return PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos();
+    return PROBE_PERIOD_NANOS + observer.getProbeExtensionNanos(minRoundTripNanos);
   }
 
   private void onProbeAnswered(long requestNanos) {
@@ -407,7 +407,8 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private boolean isExtraProbeDue(long nowNanos) {
     long periodNanos = Math.max(MIN_PROBE_PERIOD_NANOS, TARGET_AGE_NANOS - minRoundTripNanos);
     return isDistant()
-        && nowNanos - lastProbeNanos >= periodNanos + observer.getProbeExtensionNanos()
+        && nowNanos - lastProbeNanos
+            >= periodNanos + observer.getProbeExtensionNanos(minRoundTripNanos)
         && !hasEchoOlderThan(MAX_OVERLAP_NANOS, nowNanos);
   }
 
@@ -432,7 +433,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     boolean answered = statisticsXid == SwitchSession.NO_XID;
     return statisticsNanos
         + PROBE_PERIOD_NANOS
-        + (answered ? observer.getProbeExtensionNanos() : 0);
+        + (answered ? observer.getProbeExtensionNanos(minRoundTripNanos) : 0);
   }
 
   private void onPortStatus(SwitchMessage.PortStatus status) {

@@ -3,6 +3,8 @@ package org.netquorum.view.feed;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.netquorum.view.wire.FeedDelta;
@@ -17,12 +19,13 @@ public final class Delta {
   long toSequence;
   int ageMicros;
   int loadWriteQuorum;
+  final IntList switchIndexes = new IntArrayList();
   private final Report report;
 
   /** Validates the reports too, so that a malformed delta is never applied in part. */
   public Delta(ByteString encoded) throws IOException {
     report = new Report(encoded.toByteArray());
-    readReports(_ -> {});
+    readReports(each -> switchIndexes.add(each.switchIndex));
   }
 
   /** The argument of {@code action} is valid only during that call. */

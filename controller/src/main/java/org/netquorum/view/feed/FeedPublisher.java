@@ -47,6 +47,17 @@ public final class FeedPublisher implements SwitchObserver {
   /** Overload can make all new connections seem distant, and their probes must not sustain it. */
   private static final int MAX_EXTRA_PROBES_PER_TICK = 32;
 
+  /** 8,000 probes a second, which this many switches need without an extension. */
+  private static final long PROBE_SPACING_NANOS = 125_000;
+
+  private static final int FULL_RATE_SWITCH_COUNT = 960;
+
+  /** With a period of 200 ms, a silent switch is excluded before its feed becomes stale. */
+  private static final long MAX_EXTENSION_NANOS = 80 * ViewClock.MILLISECOND_NANOS;
+
+  /** From this round trip on, a switch needs extra probes even without an extension. */
+  private static final long DISTANT_ROUND_TRIP_NANOS = 140 * ViewClock.MILLISECOND_NANOS;
+
   private static final int DECAY_PERIOD_TICKS = 16;
   private static final int MAX_DETAIL_LENGTH = 200;
 
@@ -241,8 +252,18 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
-  public long getProbeExtensionNanos() {
-    return probeExtensionNanos;
+  public long getProbeExtensionNanos(long roundTripNanos) {
+    return Math.max(probeExtensionNanos, computeExtensionNanos(switches.size(), roundTripNanos));
+  }
+
+  /**
+   * An owner of many switches probes each less often, as far as the round trip leaves time for that
+   * (journal/switch-thread-cost.md).
+   */
+  static long computeExtensionNanos(int switchCount, long roundTripNanos) {
+    long extensionNanos =
+        Math.min((switchCount - FULL_RATE_SWITCH_COUNT) * PROBE_SPACING_NANOS, MAX_EXTENSION_NANOS);
+    return Math.max(0, Math.min(extensionNanos, DISTANT_ROUND_TRIP_NANOS - roundTripNanos));
   }
 
   @Override

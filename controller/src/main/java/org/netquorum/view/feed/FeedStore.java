@@ -98,6 +98,7 @@ public final class FeedStore {
       return false;
     }
     if (delta.toSequence > feed.sequence) {
+      table.prefetchEntries(delta.switchIndexes);
       delta.readReports(report -> {
         if (report.sequence > feed.sequence) {
           applyReport(feed, report);

@@ -40,6 +40,10 @@ public final class Report {
     this.bytes = bytes;
   }
 
+  public byte getPortFlags(int position) {
+    return bytes[portsOffset + position];
+  }
+
   public byte getProbeCode(int position) {
     return position < probeCodeCount ? bytes[probeCodesOffset + position] : 0;
   }

@@ -53,12 +53,9 @@ public final class LinkEvaluator {
    * once both ends have confirmed their ports since (journal/view-sessions.md).
    */
   private boolean mayRepeatOutage(int directedLink, SessionToken token) {
-    RecentFailures.Failure failure = table.getRecentFailures().findLastFailure(directedLink);
-    while (failure != null
-        && token.getTopologySequence(failure.stream) <= failure.previousSequence) {
-      failure = failure.previous;
-    }
-    if (failure == null) {
+    long receiptNanos =
+        table.getRecentFailures().findReceiptNanos(directedLink, token::getTopologySequence);
+    if (receiptNanos == RecentFailures.NONE) {
       return false;
     }
     long confirmedNanos =
@@ -66,8 +63,7 @@ public final class LinkEvaluator {
             getSourceEntry(directedLink).getVerifiedNanos(),
             getSourceEntry(directedLink ^ 1).getVerifiedNanos());
     // An upper bound is compared with a lower bound, so a clock step confirms nothing.
-    return clock.getAgeNanos(confirmedNanos)
-        > clock.getMinimumElapsedNanos(failure.receivedMonotonicNanos);
+    return clock.getAgeNanos(confirmedNanos) > clock.getMinimumElapsedNanos(receiptNanos);
   }
 
   /**

@@ -3,6 +3,7 @@ package org.netquorum.view.topology;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -120,6 +121,10 @@ public final class TopologyTable implements LinkStateTable {
   private final BitSet usedSlots = new BitSet();
   private volatile long oldestVerifiedNanos;
   private long portEventCount;
+
+  @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
+  private int prefetchedSum;
+
   private IntConsumer probeFailureListener = _ -> {};
   private IntConsumer linkFailureListener = _ -> {};
 
@@ -289,8 +294,9 @@ public final class TopologyTable implements LinkStateTable {
         && getSwitchState(inventory.getSource(directedLink)) != SwitchState.STALE;
   }
 
+  /** Only the switch thread writes the count, and an atomic increment would wait for all stores. */
   void recordChange() {
-    changeCount.incrementAndGet();
+    changeCount.setRelease(changeCount.getPlain() + 1);
   }
 
   private int getFlags(int[] elements, int index) {
@@ -354,10 +360,20 @@ public final class TopologyTable implements LinkStateTable {
       switchFlags = grownFlags;
     }
     Entry entry = entries[switchIndex];
-    recordFailures(
-        feed,
-        report,
-        entry != null && entry.epoch == report.epoch ? entry.ports : ByteArrays.EMPTY_ARRAY);
+    if (entry != null && changesOnlyPorts(entry, feed, report)) {
+      entry.sequence = report.sequence;
+      entry.overlapping = report.overlapping;
+      applyPortChanges(entry, report);
+      return;
+    }
+    byte[] previousPorts =
+        entry != null && entry.epoch == report.epoch ? entry.ports : ByteArrays.EMPTY_ARRAY;
+    int[] links = getLinks(switchIndex);
+    for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
+      // Without previous ports, every port that has failed in the epoch counts.
+      byte previous = position < previousPorts.length ? previousPorts[position] : 0;
+      recordIfFailed(feed, report, links[position], previous, report.getPortFlags(position));
+    }
     if (entry == null) {
       entry = new Entry(feed);
       entries[switchIndex] = entry;
@@ -372,21 +388,9 @@ public final class TopologyTable implements LinkStateTable {
       recordSupersession(feed, report.overlapping);
       return;
     }
-    boolean changesOnlyPorts =
-        entry.feed.equals(feed)
-            && !entry.excluded
-            && !report.excluded
-            && entry.unreachable == report.unreachable
-            && entry.sequence != 0
-            && entry.sequence < report.sequence
-            && entry.ports.length == report.portCount;
     entry.epoch = report.epoch;
     entry.sequence = report.sequence;
     entry.overlapping = report.overlapping;
-    if (changesOnlyPorts) {
-      applyPortChanges(entry, report);
-      return;
-    }
     entry.feed = feed;
     entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
     entry.probeCodes = new byte[report.portCount];
@@ -411,19 +415,41 @@ public final class TopologyTable implements LinkStateTable {
     updateLinks(switchIndex);
   }
 
+  private static boolean changesOnlyPorts(Entry entry, Feed feed, Report report) {
+    return entry.feed.equals(feed)
+        && entry.epoch == report.epoch
+        && !entry.excluded
+        && !report.excluded
+        && entry.unreachable == report.unreachable
+        && entry.sequence < report.sequence
+        && entry.ports.length == report.portCount;
+  }
+
+  /** Loads what the reports of these switches will touch, so that the cache misses overlap. */
+  public void prefetchEntries(IntList switchIndexes) {
+    int sum = 0;
+    for (int index = 0; index < switchIndexes.size(); index++) {
+      int switchIndex = switchIndexes.getInt(index);
+      Entry entry = findEntry(switchIndex);
+      sum += getLinks(switchIndex).length;
+      sum += entry == null ? 0 : entry.ports.length + entry.probeCodes.length;
+    }
+    prefetchedSum = sum;
+  }
+
   public void setFeedFresh(Feed feed, boolean fresh) {
     feed.fresh = fresh;
     if (fresh) {
       oldestVerifiedNanos = Math.min(oldestVerifiedNanos, feed.lastVerifiedNanos);
     }
     staleBySlot[feed.slot] = !fresh;
-    changeCount.incrementAndGet();
+    recordChange();
   }
 
   public void setFeedLive(Feed feed, boolean live) {
     if (liveBySlot[feed.slot] != live) {
       liveBySlot[feed.slot] = live;
-      changeCount.incrementAndGet();
+      recordChange();
     }
   }
 
@@ -470,16 +496,9 @@ public final class TopologyTable implements LinkStateTable {
     }
   }
 
-  /** Without {@code previousPorts}, every port that has failed in the epoch counts. */
-  private void recordFailures(Feed feed, Report report, byte[] previousPorts) {
-    long previousSequence = Math.min(feed.sequence, report.sequence - 1);
-    int[] links = getLinks(report.switchIndex);
-    for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
-      byte previous = position < previousPorts.length ? previousPorts[position] : 0;
-      byte flags = report.bytes[report.portsOffset + position];
-      if (PortFlags.getFailureNumber(flags) != PortFlags.getFailureNumber(previous)) {
-        recentFailures.recordFailure(links[position], feed.stream, previousSequence);
-      }
+  private void recordIfFailed(Feed feed, Report report, int link, byte previousFlags, byte flags) {
+    if (PortFlags.getFailureNumber(flags) != PortFlags.getFailureNumber(previousFlags)) {
+      recentFailures.recordFailure(link, feed.stream, Math.min(feed.sequence, report.sequence - 1));
     }
   }
 
@@ -493,13 +512,15 @@ public final class TopologyTable implements LinkStateTable {
   private void applyPortChanges(Entry entry, Report report) {
     int[] links = getLinks(report.switchIndex);
     for (int position = 0; position < report.portCount; position++) {
-      byte flags = report.bytes[report.portsOffset + position];
+      byte previous = entry.ports[position];
+      byte flags = report.getPortFlags(position);
       byte probeCode = report.getProbeCode(position);
-      if (flags != entry.ports[position] || probeCode != entry.probeCodes[position]) {
-        portEventCount += (flags ^ entry.ports[position]) & PortFlags.DOWN;
+      if (flags != previous || probeCode != entry.probeCodes[position]) {
+        portEventCount += (flags ^ previous) & PortFlags.DOWN;
         entry.ports[position] = flags;
         entry.probeCodes[position] = probeCode;
         if (position < links.length) {
+          recordIfFailed(entry.feed, report, links[position], previous, flags);
           updateEnd(links[position], entry.feed.slot, entry.getFlags(position));
         }
       }
@@ -520,7 +541,7 @@ public final class TopologyTable implements LinkStateTable {
     }
     if (entry != null && switchFlags[switchIndex] != flags) {
       switchFlags[switchIndex] = flags;
-      changeCount.incrementAndGet();
+      recordChange();
     }
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < links.length; position++) {
@@ -540,13 +561,13 @@ public final class TopologyTable implements LinkStateTable {
       current[link] = end;
       if ((end & ~previous & FAILURE_FLAGS) != 0) {
         recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);
-        failureCount.incrementAndGet();
+        failureCount.setRelease(failureCount.getPlain() + 1);
         linkFailureListener.accept(link);
       }
       if ((end & ~previous & (PortFlags.SUSPECT | PortFlags.MISCABLED)) != 0) {
         probeFailureListener.accept(link);
       }
-      changeCount.incrementAndGet();
+      recordChange();
     }
   }
 

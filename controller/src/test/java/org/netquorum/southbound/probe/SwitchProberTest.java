@@ -63,9 +63,9 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   }
 
   @Test
-  void stormOf40000EventsPerSecondGets500ProbesPerSecond() {
+  void stormOf40000EventsPerSecondGets50ProbesPerSecond() {
     for (int cycle = 0; cycle < 100; cycle++) {
-      if (cycle == 10) {
+      if (cycle == 20) {
         sentFrames.clear();
       }
       for (boolean isUp : List.of(false, true)) {
@@ -74,8 +74,8 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
       }
     }
 
-    assertTrue(sentFrames.size() <= 9 * 500 + 10, sentFrames.size() + " probes in 9 s");
-    events.runFor(4100);
+    assertTrue(sentFrames.size() <= 8 * 50 + 10, sentFrames.size() + " probes in 8 s");
+    events.runFor(1300);
     assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
   }
 
