@@ -51,6 +51,7 @@ public final class Main {
           ReservationCommands.ListAll.class,
           EventCommands.History.class,
           EventCommands.ListAll.class,
+          UsageCommand.class,
           SimulateCommand.class,
           OwnerCommand.class,
           MoveForeignRulesCommand.class,

@@ -48,8 +48,6 @@ class ArchitectureTest {
           .resideInAnyPackage(packages)
           .and()
           .resideOutsideOfPackage("..southbound.openflow..")
-          .and()
-          .doNotHaveSimpleName("Southbound")
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage(

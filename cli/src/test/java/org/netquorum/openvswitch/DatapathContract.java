@@ -28,6 +28,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.GetUsageRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.Match;
@@ -310,6 +311,10 @@ abstract class DatapathContract {
         testbed.startStream("h4", createFrame(), EXCESSIVE_FRAMES_PER_SECOND)) {
       waitUntilSent(stream, 1200);
       assertWithinRate(stream, 1, 1, startNanos);
+      // A pause of the sender or of the switch distorts single measurements.
+      waitUntil(
+          () -> client.getUsage(GetUsageRequest.newBuilder().setId("metered").build()),
+          usage -> Math.abs(usage.getRateMbps() - 1) < 0.25 && usage.getDroppedMbps() > 0);
     }
   }
 

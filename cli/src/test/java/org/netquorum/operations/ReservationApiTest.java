@@ -92,6 +92,21 @@ class ReservationApiTest {
   }
 
   @Test
+  void usageAndSimulateShowAReservationThatHasNoDetour() throws Exception {
+    client.reserve(
+        TestCluster.createRequest("leaf")
+            .setSource("d")
+            .setDestination("e")
+            .setBandwidthMbps(37)
+            .build());
+    String usage = cluster.runCommand("usage", "leaf").assertSuccess();
+    assertTrue(usage.matches("(?s).*forward +37 +37(\\.0+)? +0.*"), usage);
+    String impact = cluster.runCommand("simulate", "--switch=d", "--port=3").assertSuccess();
+    assertTrue(impact.matches("(?s).*leaf +DOWN.*"), impact);
+    client.release(ReleaseRequest.newBuilder().setId("leaf").build());
+  }
+
+  @Test
   void pipelinedWritesOfOneIdAllSucceed() throws IOException {
     PipelinedRequests.assertAllSucceed(
         new Socket(cluster.getUrl("c2").getHost(), cluster.getUrl("c2").getPort()),

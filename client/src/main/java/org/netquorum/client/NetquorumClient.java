@@ -40,6 +40,7 @@ import org.netquorum.api.GetQuorumsRequest;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.GetTenantRequest;
+import org.netquorum.api.GetUsageRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
 import org.netquorum.api.ListDrainsRequest;
@@ -71,6 +72,7 @@ import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationUsage;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.RevokeTokenRequest;
@@ -236,6 +238,11 @@ public final class NetquorumClient implements AutoCloseable {
   /** Reads one page of the changes of reservations, links, switches, drains and tokens. */
   public EventPage listEvents(ListEventsRequest request) {
     return await(callForValue(EventServiceGrpc.getListEventsMethod(), request));
+  }
+
+  /** Measures the traffic of a reservation at its ingress meter, for 250 ms. */
+  public ReservationUsage getUsage(GetUsageRequest request) {
+    return await(callForValue(ReservationServiceGrpc.getGetUsageMethod(), request));
   }
 
   /** Simulates the restoration after a failure, and changes nothing. */

@@ -11,6 +11,7 @@ import org.netquorum.model.Member;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.server.api.ApiServer;
+import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.transport.ConnectionInterceptor;
 import org.netquorum.transport.ConnectionLimiter;
 import org.netquorum.transport.PeerNetwork;
@@ -78,12 +79,11 @@ public final class Controller {
     environment
         .getScheduler(ControllerThread.STATE)
         .execute(() -> network.setMembers(assembly.getLog().getMembers()));
-    assembly
-        .getSouthbound()
-        .listen(
-            environment.getScheduler(ControllerThread.SWITCH).getEventLoop(),
-            new InetSocketAddress(config.bindAddress(), local.openflowPort()),
-            credentials == null ? null : TlsContexts.createOpenflowServer(credentials));
+    OpenFlowListener.bind(
+        environment.getScheduler(ControllerThread.SWITCH).getEventLoop(),
+        new InetSocketAddress(config.bindAddress(), local.openflowPort()),
+        credentials == null ? null : TlsContexts.createOpenflowServer(credentials),
+        assembly.getSouthbound()::accept);
     new ApiServer(
             config.bindAddress(),
             local.apiPort(),

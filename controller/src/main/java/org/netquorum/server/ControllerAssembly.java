@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
@@ -46,6 +47,7 @@ import org.netquorum.server.service.QuorumGrpcService;
 import org.netquorum.server.service.ReservationEncoder;
 import org.netquorum.server.service.ReservationGrpcService;
 import org.netquorum.server.service.TenantGrpcService;
+import org.netquorum.server.service.UsageReader;
 import org.netquorum.server.service.ViewGrpcService;
 import org.netquorum.server.status.NetworkMonitor;
 import org.netquorum.server.status.QuorumProblems;
@@ -54,10 +56,11 @@ import org.netquorum.server.status.StatusReporter;
 import org.netquorum.server.watch.OwnerFeed;
 import org.netquorum.server.watch.ReservationFeed;
 import org.netquorum.server.watch.WatchPositions;
+import org.netquorum.southbound.OwnerCalls;
 import org.netquorum.southbound.Southbound;
 import org.netquorum.southbound.discovery.LinkDiscovery;
-import org.netquorum.southbound.foreign.MoveRouter;
 import org.netquorum.southbound.session.IsolationDetector;
+import org.netquorum.southbound.wire.MoveRequest;
 import org.netquorum.token.TokenSource;
 import org.netquorum.view.NetworkView;
 import org.slf4j.Logger;
@@ -85,6 +88,7 @@ public final class ControllerAssembly {
   private static final int HEALTH_TOPIC = 17;
   private static final int RULE_MOVE_TOPIC = 20;
   private static final int DISCOVERY_TOPIC = 21;
+  private static final int USAGE_TOPIC = 26;
 
   private static final long FAULT_LOG_PERIOD_NANOS = 1_000_000_000L;
 
@@ -101,7 +105,8 @@ public final class ControllerAssembly {
   private final ReservationManager reservations;
   private final OwnershipManager ownership;
   private final Southbound southbound;
-  private final MoveRouter moveRouter;
+  private final OwnerCalls<MoveRequest, MoveForeignRulesResponse> ruleMoves;
+  private final UsageReader usageReader;
   private final LinkDiscovery discovery;
   private final PolicyRunner policy;
   private final FenceTracker fences;
@@ -240,8 +245,20 @@ public final class ControllerAssembly {
             new LocalRuleBudget(
                 reservationState,
                 () -> new MemoryBudget(environment.getMaxHeapBytes(), log.getMembers().size())));
-    moveRouter =
-        new MoveRouter(
+    usageReader =
+        new UsageReader(
+            stateThread,
+            ownershipState,
+            view,
+            new OwnerCalls<>(
+                OwnerCalls.MEASURE_USAGE,
+                switchThread,
+                network.openChannel(switchThread, USAGE_TOPIC),
+                config.id(),
+                southbound::measureUsage));
+    ruleMoves =
+        new OwnerCalls<>(
+            OwnerCalls.MOVE_FOREIGN_RULES,
             switchThread,
             network.openChannel(switchThread, RULE_MOVE_TOPIC),
             config.id(),
@@ -368,7 +385,7 @@ public final class ControllerAssembly {
     Lifecycle lifecycle = new Lifecycle(log, ownership, memberProbe);
     return List.of(
         new ReservationGrpcService(
-            stateThread, reservations, reservationFeed, encoder, backgroundPool),
+            stateThread, reservations, reservationFeed, encoder, usageReader, backgroundPool),
         new InventoryGrpcService(
             stateThread, reservations, view.getLinkStates(), discovery, backgroundPool),
         new OwnershipGrpcService(
@@ -377,7 +394,7 @@ public final class ControllerAssembly {
             ownershipState,
             reservationState,
             new OwnerFeed(stateThread, log, ownershipState, reservationState, positionOffset),
-            moveRouter),
+            ruleMoves),
         new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, stateThread::getNanos),
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),

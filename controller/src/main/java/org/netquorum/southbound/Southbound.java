@@ -1,9 +1,5 @@
 package org.netquorum.southbound;
 
-import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
@@ -40,7 +35,6 @@ import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.discovery.LinkDiscovery;
-import org.netquorum.southbound.openflow.OpenFlowListener;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.probe.LinkProbes;
 import org.netquorum.southbound.rules.EarlyRuleFeed;
@@ -54,6 +48,8 @@ import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
 import org.netquorum.southbound.session.SessionRegistry;
 import org.netquorum.southbound.wire.MoveRequest;
+import org.netquorum.southbound.wire.UsageRequest;
+import org.netquorum.southbound.wire.UsageSample;
 
 /** The entry point of the data plane. */
 public final class Southbound {
@@ -199,18 +195,6 @@ public final class Southbound {
   }
 
   /**
-   * Accepts switches on {@code address}, and returns the listening channel. Blocks until it is
-   * bound, so it must not be called on a state thread.
-   *
-   * @param switchLoop the event loop of the switch thread
-   * @param sslContext a server context that requires client certificates, or null for plain TCP
-   */
-  public Channel listen(
-      EventLoop switchLoop, InetSocketAddress address, @Nullable SslContext sslContext) {
-    return OpenFlowListener.bind(switchLoop, address, sslContext, this::accept);
-  }
-
-  /**
    * While {@code isolated}, only the connections that feed the view stay open. Callable from any
    * thread.
    */
@@ -234,6 +218,11 @@ public final class Southbound {
    */
   public void requestPortStatistics(int switchIndex) {
     ownedSwitches.requestPortStatistics(switchIndex);
+  }
+
+  /** Measures the traffic at an ingress switch that this controller owns. Switch thread only. */
+  public CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
+    return ownedSwitches.measureUsage(request);
   }
 
   /** Moves the foreign rules of a switch that this controller owns. Switch thread only. */

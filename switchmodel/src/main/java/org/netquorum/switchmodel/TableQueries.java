@@ -103,14 +103,20 @@ public final class TableQueries {
       return;
     }
     if (reply.type == METER_STATISTICS) {
-      // Only the rules are counted, not the packets.
+      // As in the emulator's traffic model, a meter is offered exactly its rate. The byte count is
+      // that of its current rate since time 0, modulo 2^64.
+      long timeMillis = model.host.getTimeMicros() / 1000;
       reply
           .startEntry(56)
           .writeInt(meterId)
           .writeShort(56)
           .writeZero(6)
           .writeInt(meter.rules.size())
-          .writeZero(40);
+          .writeZero(8)
+          .writeLong(meter.rateKbps / Byte.SIZE * timeMillis)
+          .writeInt((int) (timeMillis / 1000))
+          .writeInt((int) (timeMillis % 1000 * 1_000_000))
+          .writeZero(16);
     } else {
       ByteBuf output =
           reply.startEntry(24).writeShort(24).writeShort(meter.flags).writeInt(meterId);

@@ -60,6 +60,10 @@ record HttpRoute(
               HttpMethod.POST,
               "/v1/simulations",
               ReservationServiceGrpc.getGetFailureImpactMethod()),
+          create(
+              HttpMethod.GET,
+              "/v1/reservations/{id}/usage",
+              ReservationServiceGrpc.getGetUsageMethod()),
           create(HttpMethod.GET, "/v1/links", InventoryServiceGrpc.getListLinksMethod()),
           create(
               HttpMethod.GET,

@@ -17,7 +17,8 @@ import org.netquorum.ownership.OwnerReader;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.watch.OwnerFeed;
-import org.netquorum.southbound.foreign.MoveRouter;
+import org.netquorum.southbound.OwnerCalls;
+import org.netquorum.southbound.wire.MoveRequest;
 
 /** Serves reads and watches of switch owners, and the calls that an owner executes. */
 public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipServiceImplBase {
@@ -25,7 +26,7 @@ public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipSe
   private final OwnerReader reader;
   private final OwnerFeed feed;
   private final ReservationTable reservations;
-  private final MoveRouter moveRouter;
+  private final OwnerCalls<MoveRequest, MoveForeignRulesResponse> ruleMoves;
 
   public OwnershipGrpcService(
       Scheduler stateThread,
@@ -33,9 +34,9 @@ public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipSe
       OwnerTable owners,
       ReservationTable reservations,
       OwnerFeed feed,
-      MoveRouter moveRouter) {
+      OwnerCalls<MoveRequest, MoveForeignRulesResponse> ruleMoves) {
     this.reservations = reservations;
-    this.moveRouter = moveRouter;
+    this.ruleMoves = ruleMoves;
     this.stateThread = stateThread;
     this.feed = feed;
     reader = new OwnerReader(stateThread, log, owners, reservations);
@@ -67,8 +68,13 @@ public final class OwnershipGrpcService extends OwnershipServiceGrpc.OwnershipSe
           String switchId = Arguments.checkName("id", request.getId());
           return Replies.<Owner>submit(stateThread, reply -> reader.readOwner(switchId, reply))
               .thenCompose(owner ->
-                  moveRouter.moveRules(
-                      reservations.getInventory().findSwitch(switchId), owner, request.getDryRun()))
+                  ruleMoves.callOwner(
+                      owner,
+                      MoveRequest.newBuilder()
+                          .setSwitchIndex(reservations.getInventory().findSwitch(switchId))
+                          .setEpoch(owner.epoch())
+                          .setDryRun(request.getDryRun())
+                          .build()))
               .thenApply(response -> response.toBuilder().setSwitch(switchId).build());
         });
   }

@@ -11,6 +11,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.FailureImpact;
 import org.netquorum.api.FailureScenario;
 import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.GetUsageRequest;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.ListReservationsResponse;
 import org.netquorum.api.Reason;
@@ -20,6 +21,7 @@ import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationUsage;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.WatchReservationsRequest;
@@ -48,6 +50,7 @@ public final class ReservationGrpcService
   private final ReservationManager manager;
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
+  private final UsageReader usageReader;
   private final Executor backgroundPool;
   private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
@@ -56,7 +59,9 @@ public final class ReservationGrpcService
       ReservationManager manager,
       ReservationFeed feed,
       ReservationEncoder encoder,
+      UsageReader usageReader,
       Executor backgroundPool) {
+    this.usageReader = usageReader;
     this.stateThread = stateThread;
     this.manager = manager;
     this.feed = feed;
@@ -118,15 +123,28 @@ public final class ReservationGrpcService
     Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
-        () -> {
-          CompletableFuture<ReservationView> reply = new CompletableFuture<>();
-          manager.submitRead(
-              ApiCall.getCurrent().getClient(),
-              Arguments.resolveId(grant, request.getId()),
-              grant,
-              reply);
-          return reply.thenApply(view -> encoder.encodeReservation(view, grant));
-        });
+        () ->
+            readReservation(request.getId())
+                .thenApply(view -> encoder.encodeReservation(view, grant)));
+  }
+
+  @Override
+  public void getUsage(GetUsageRequest request, StreamObserver<ReservationUsage> observer) {
+    Replies.reply(
+        observer,
+        () ->
+            readReservation(request.getId())
+                .thenComposeAsync(
+                    view -> usageReader.readUsage(view, request.getSessionToken()), stateThread)
+                .thenApply(usage -> usage.setId(request.getId()).build()));
+  }
+
+  private CompletableFuture<ReservationView> readReservation(String id) {
+    ApiCall call = ApiCall.getCurrent();
+    CompletableFuture<ReservationView> reply = new CompletableFuture<>();
+    manager.submitRead(
+        call.getClient(), Arguments.resolveId(call.getGrant(), id), call.getGrant(), reply);
+    return reply;
   }
 
   @Override

@@ -38,8 +38,8 @@ public sealed interface ControllerMessage {
   /** Counts the rules of one page. */
   record CountRulePage(RulePage page) implements ControllerMessage {}
 
-  /** Asks for the number of rules that use a meter. */
-  record CountMeterRules(int meterId) implements ControllerMessage {}
+  /** Asks for the counters of a meter, and the number of rules that use it. */
+  record ReadMeterStatistics(int meterId) implements ControllerMessage {}
 
   /** Lists one meter. */
   record ListMeter(int meterId) implements ControllerMessage {}

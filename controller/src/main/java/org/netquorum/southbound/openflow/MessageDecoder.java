@@ -175,11 +175,8 @@ public final class MessageDecoder {
       case MULTIPART_AGGREGATE -> new SwitchMessage.RuleCount(body.skipBytes(16).readUnsignedInt());
       case WireFormat.MULTIPART_GROUP_STATS -> readBucketCount(body);
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
-      case WireFormat.MULTIPART_METER_STATS -> {
-        int ruleCount = body.isReadable() ? body.skipBytes(12).readInt() : 0;
-        yield new SwitchMessage.MeterRuleCount(
-            ruleCount == UNSUPPORTED_COUNTER ? 0 : Integer.toUnsignedLong(ruleCount));
-      }
+      case WireFormat.MULTIPART_METER_STATS ->
+          body.isReadable() ? readMeterStatistics(body) : SwitchMessage.MeterStatistics.ABSENT;
       case MULTIPART_PORT_STATS -> readPortStatistics(body, last);
       case MULTIPART_PORT_DESC -> {
         List<Port> ports = new ArrayList<>();
@@ -223,6 +220,17 @@ public final class MessageDecoder {
             ? readElement(body, 0, GROUP_STATISTICS_BYTES).capacity() - GROUP_STATISTICS_BYTES
             : 0;
     return new SwitchMessage.GroupBucketCount(bucketBytes / BUCKET_STATISTICS_BYTES);
+  }
+
+  private static SwitchMessage readMeterStatistics(ByteBuf body) {
+    int ruleCount = body.skipBytes(12).readInt();
+    long inputBytes = body.skipBytes(8).readLong();
+    long durationNanos = body.readUnsignedInt() * 1_000_000_000L + body.readUnsignedInt();
+    return new SwitchMessage.MeterStatistics(
+        ruleCount == UNSUPPORTED_COUNTER ? 0 : Integer.toUnsignedLong(ruleCount),
+        inputBytes,
+        body.isReadable(16) ? body.skipBytes(8).readLong() : -1,
+        durationNanos);
   }
 
   private static SwitchMessage readMeters(ByteBuf body, boolean last) {

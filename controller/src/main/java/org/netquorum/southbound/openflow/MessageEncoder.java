@@ -73,8 +73,8 @@ public final class MessageEncoder {
               writeRuleQuery(MULTIPART_FLOW, page.cookie(), page.cookieMask(), output);
           case CountRulePage(RulePage page) ->
               writeRuleQuery(MULTIPART_AGGREGATE, page.cookie(), page.cookieMask(), output);
-          case ControllerMessage.CountMeterRules count ->
-              writeMeterQuery(WireFormat.MULTIPART_METER_STATS, count.meterId(), output);
+          case ControllerMessage.ReadMeterStatistics read ->
+              writeMeterQuery(WireFormat.MULTIPART_METER_STATS, read.meterId(), output);
           case ListMeter list -> writeMeterQuery(MULTIPART_METER_CONFIG, list.meterId(), output);
           case AddRule add -> writeAddRule(add.rule(), output);
           case DeleteRule(FlowKey key) ->

@@ -143,8 +143,21 @@ public sealed interface SwitchMessage {
   /** The number of rules that a count request selected. */
   record RuleCount(long count) implements SwitchMessage {}
 
-  /** The number of rules that use a meter; 0 if it is absent, or the switch does not count. */
-  record MeterRuleCount(long count) implements SwitchMessage {}
+  /**
+   * The statistics of one meter.
+   *
+   * @param ruleCount 0 if the meter is absent, or the switch does not count
+   * @param inputBytes includes {@code droppedBytes}; each is -1 if the switch does not count it
+   * @param durationNanos the age of the meter, by the clock of the switch
+   */
+  record MeterStatistics(long ruleCount, long inputBytes, long droppedBytes, long durationNanos)
+      implements SwitchMessage {
+    public static final MeterStatistics ABSENT = new MeterStatistics(0, -1, -1, 0);
+
+    public boolean hasByteCounts() {
+      return inputBytes != -1 && droppedBytes != -1;
+    }
+  }
 
   /** A rule with our cookie was removed. */
   record RuleRemoved(FlowKey key, long cookie, Reason reason) implements SwitchMessage {

@@ -2,9 +2,9 @@ package org.netquorum.southbound.rules;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
-import org.netquorum.southbound.openflow.ControllerMessage.CountMeterRules;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.ControllerMessage.ReadMeterStatistics;
 import org.netquorum.southbound.session.SwitchSession;
 
 /**
@@ -32,7 +32,7 @@ final class MeterInspector {
 
   /** Buffers the request, and returns the xid for {@link #finishInspection}. */
   int startInspection(Command command) {
-    int xid = session.send(new CountMeterRules(getChangedMeterId(command)));
+    int xid = session.send(new ReadMeterStatistics(getChangedMeterId(command)));
     ruleCountsByXid.put(xid, 0);
     return xid;
   }

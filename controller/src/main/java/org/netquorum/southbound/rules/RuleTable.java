@@ -175,6 +175,18 @@ public final class RuleTable {
     enqueue(entry);
   }
 
+  /**
+   * Returns the meter, without its burst, of the ingress rule that the switch holds for the
+   * reservation that {@code createdRevision} created, or null. Requires an attached table.
+   */
+  public SwitchMessage.@Nullable Meter findIngressMeter(FlowMatch match, long createdRevision) {
+    IngressEntry entry = ingresses.get(match);
+    FlowRule rule = entry == null ? null : entry.getInstalledRule();
+    return rule == null || rule.meterId() == 0 || !rule.hasCookieOf(createdRevision)
+        ? null
+        : new SwitchMessage.Meter(rule.meterId(), getMeters().getRate(rule.meterId()), 0);
+  }
+
   void removeIngress(ReservationRecord record) {
     IngressEntry entry = ingresses.get(RuleLayout.getIngressMatch(record));
     if (entry != null) {
@@ -462,7 +474,7 @@ public final class RuleTable {
     return context;
   }
 
-  boolean isAttached() {
+  public boolean isAttached() {
     return attachment != null;
   }
 

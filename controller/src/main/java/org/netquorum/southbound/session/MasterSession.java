@@ -33,6 +33,8 @@ import org.netquorum.southbound.rules.RuleAudit;
 import org.netquorum.southbound.rules.SentinelEntries;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.TableContents;
+import org.netquorum.southbound.wire.UsageRequest;
+import org.netquorum.southbound.wire.UsageSample;
 
 /**
  * Fences one (connection, epoch), and then lets a {@link Reconciler} program the switch.
@@ -100,6 +102,7 @@ final class MasterSession {
   private @Nullable Runnable handoverFinishAction;
   private @Nullable RuleAudit ruleAudit;
   private @Nullable RuleMove ruleMove;
+  private @Nullable UsageSampler usageSampler;
 
   MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
@@ -187,6 +190,13 @@ final class MasterSession {
     return ruleMove.start().whenComplete((_, _) -> ruleMove = null);
   }
 
+  CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
+    if (usageSampler == null) {
+      usageSampler = new UsageSampler(context.scheduler(), session, owned.getRules());
+    }
+    return usageSampler.measureUsage(request);
+  }
+
   void requestPortStatistics() {
     monitor.requestPortStatistics();
   }
@@ -266,8 +276,8 @@ final class MasterSession {
           ruleAudit.onCountChanged();
         }
       }
-      case SwitchMessage.MeterRuleCount reply when writer != null ->
-          writer.onMeterRuleCount(xid, reply.count());
+      case SwitchMessage.MeterStatistics reply when writer != null ->
+          writer.onMeterRuleCount(xid, reply.ruleCount());
       case SwitchMessage.RuleRemoved removed -> onRuleRemoved(removed);
       case ErrorReply error -> onError(xid, error);
       default -> {}

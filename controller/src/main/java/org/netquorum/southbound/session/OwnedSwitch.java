@@ -7,6 +7,8 @@ import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.rules.RuleTable;
+import org.netquorum.southbound.wire.UsageRequest;
+import org.netquorum.southbound.wire.UsageSample;
 
 /** One switch in one epoch: its expected rules, which outlast connections, and its fencing. */
 public final class OwnedSwitch {
@@ -167,6 +169,11 @@ public final class OwnedSwitch {
     if (master != null && !handingOver) {
       master.requestPortStatistics();
     }
+  }
+
+  /** Returns null without a connection. */
+  @Nullable CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
+    return master == null ? null : master.measureUsage(request);
   }
 
   /** See {@link MasterSession#startRuleMove}. */

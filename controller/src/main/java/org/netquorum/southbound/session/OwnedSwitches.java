@@ -24,6 +24,8 @@ import org.netquorum.southbound.rules.EarlyRule;
 import org.netquorum.southbound.rules.RuleTable;
 import org.netquorum.southbound.rules.Subscription;
 import org.netquorum.southbound.wire.MoveRequest;
+import org.netquorum.southbound.wire.UsageRequest;
+import org.netquorum.southbound.wire.UsageSample;
 
 /** The switches that this controller owns, and the session through which it programs each. */
 public final class OwnedSwitches {
@@ -189,6 +191,14 @@ public final class OwnedSwitches {
     if (owned != null) {
       owned.requestPortStatistics();
     }
+  }
+
+  public CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
+    OwnedSwitch owned = switches.get(request.getSwitchIndex());
+    CompletableFuture<UsageSample> result = owned == null ? null : owned.measureUsage(request);
+    return result != null
+        ? result
+        : CompletableFuture.failedFuture(UsageSampler.createUnreachableError());
   }
 
   public CompletableFuture<MoveForeignRulesResponse> moveForeignRules(MoveRequest request) {

@@ -634,13 +634,23 @@ class CodecTest {
   void rulesOfAMeterAreCountedByItsStatistics() throws Exception {
     assertEquals(
         FACTORY.buildMeterStatsRequest().setXid(5).setMeterId(7).build(),
-        encode(new ControllerMessage.CountMeterRules(7)));
+        encode(new ControllerMessage.ReadMeterStatistics(7)));
     assertEquals(
-        new SwitchMessage.MeterRuleCount(0), decode(FACTORY.buildMeterStatsReply().build()));
+        SwitchMessage.MeterStatistics.ABSENT, decode(FACTORY.buildMeterStatsReply().build()));
     for (long flowCount : new long[] {2, 0xffffffffL}) {
-      var statistics = FACTORY.buildMeterStats().setMeterId(7).setFlowCount(flowCount).build();
+      var statistics =
+          FACTORY
+              .buildMeterStats()
+              .setMeterId(7)
+              .setFlowCount(flowCount)
+              .setPacketInCount(U64.of(9))
+              .setByteInCount(U64.of(900))
+              .setDurationSec(3)
+              .setDurationNsec(5)
+              .setBandStats(List.of(FACTORY.meterBandStats(U64.of(4), U64.of(400))))
+              .build();
       assertEquals(
-          new SwitchMessage.MeterRuleCount(flowCount == 2 ? 2 : 0),
+          new SwitchMessage.MeterStatistics(flowCount == 2 ? 2 : 0, 900, 400, 3_000_000_005L),
           decode(FACTORY.buildMeterStatsReply().setEntries(List.of(statistics)).build()));
     }
   }

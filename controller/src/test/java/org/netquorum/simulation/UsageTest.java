@@ -1,0 +1,78 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.GetUsageRequest;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationUsage;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.Grant;
+
+/** Usage reads. A simulated meter is offered exactly its rate. */
+class UsageTest extends ThreeRouteFixture {
+  private static final GetUsageRequest REQUEST = GetUsageRequest.newBuilder().setId("r").build();
+
+  private ClientCall<GetUsageRequest, ReservationUsage> startRead(
+      int controllerId, GetUsageRequest request) {
+    return deployment.startCall(controllerId, ReservationServiceGrpc.getGetUsageMethod(), request);
+  }
+
+  @Test
+  void everyControllerMeasuresBothDirectionsInOneSession() {
+    startCluster();
+    reserve(createRequest("other", 7, 9000));
+    reserve(createRequest("r", 30, 9000).toBuilder().setBidirectional(true).build());
+    String sessionToken = "";
+    for (int controllerId : MEMBER_IDS) {
+      ReservationUsage usage =
+          startRead(controllerId, REQUEST.toBuilder().setSessionToken(sessionToken).build())
+              .awaitResponse();
+      assertEquals(30, usage.getRateMbps(), 1e-6);
+      assertEquals(30, usage.getReverseRateMbps(), 1e-6);
+      assertEquals(0, usage.getDroppedMbps());
+      assertTrue(usage.getAgeMs() > 0 && usage.getAgeMs() < 100, usage::toString);
+      sessionToken = usage.getSessionToken();
+      assertFalse(sessionToken.isEmpty());
+    }
+  }
+
+  @Test
+  void resizeDuringAMeasurementStartsItAgain() {
+    startCluster();
+    reserve(createRequest("r", 30, 9000));
+    var read = startRead(1, REQUEST);
+    deployment.getEvents().runFor(50);
+    call(
+        ReservationServiceGrpc.getResizeMethod(),
+        ResizeRequest.newBuilder().setId("r").setBandwidthMbps(50).build());
+    assertEquals(50, read.awaitResponse().getRateMbps(), 1e-6);
+    assertFalse(read.awaitResponse().hasReverseRateMbps());
+  }
+
+  @Test
+  void downReservationForwardsNothing() {
+    startCluster();
+    reserve(createRequest("r", 30, 2000));
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(3000);
+    assertEquals(0, startRead(2, REQUEST).awaitResponse().getRateMbps());
+  }
+
+  @Test
+  void unreachableIngressAndAnotherTenantGetNoFigures() {
+    startCluster();
+    reserve(createRequest("r", 30, 9000));
+    DataPlane dataPlane = deployment.getDataPlane();
+    dataPlane.getSwitch(dataPlane.getSwitchIndex("a")).setControllers(List.of());
+    var method = ReservationServiceGrpc.getGetUsageMethod();
+    assertCallRefused(Reason.STALE_VIEW, "ingress switch", method, REQUEST);
+    deployment.setGrant(new Grant("red", DemandOptions.DEFAULT_PRIORITY));
+    assertCallRefused(Reason.NOT_FOUND, "\"r\"", method, REQUEST);
+  }
+}

@@ -1,0 +1,15 @@
+# The simulation of a failure
+
+**Problem.** An operator could not tell what a failure would hit. The dry run of a removal came close, but covers no risk group, and answers another question: a removal books each detour beside its old path
+and preempts nothing, because the old paths still work.
+
+`FailureSimulator` therefore drives the same parts (`PathPlanner.planRestoration`, `PathRules.moveRecord`, `PreemptiveSearch`, `VictimSelector`) towards the end state of a real restoration:
+
+- Records go by priority. Each decision is confirmed at once, which frees the old path, as it is freed within a second of a real failure.
+- A record without a path may preempt. Its victims go `DOWN` and join the queue, so they can move elsewhere.
+- The records that went `DOWN` get a second search, as the real retries give them, since later ones have freed bandwidth.
+
+Running whole controllers in virtual time would be exact, but needs the simulator in the product and a model of every switch. `FailureImpactTest` instead compares predictions with what whole controllers do after the cut.
+
+Real controllers restore their shares concurrently, so among equal priorities they may choose other winners. A stale link counts as unusable; refusing with `STALE_VIEW`, as a removal does, would make the call useless
+in a large network that always has some unreachable switch, so the reply has `uncertain_count`. The loss of only a standby path is not reported.
