@@ -312,6 +312,8 @@ class StandbyTest extends ThreeRouteFixture {
         call(ReservationServiceGrpc.getReserveMethod(), winner.clone().setDryRun(true).build())
             .getStandbyPathCount());
     assertEquals("axb+ayb", formatPaths(reserve(winner.build())));
+    // The reply does not wait for the restoration of a victim.
+    deployment.getEvents().runFor(SETTLING_MILLIS);
     assertEquals(Map.of("onX", "DOWN", "onY", "axb", "r", "axb"), readPaths());
     edit(createEdit().setMaxDelayUs(10_000));
     reserve(createRequest("onZ", 1000, 10_000));
