@@ -8,6 +8,8 @@ import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationIndex;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.reservation.event.*;
 import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.state.*;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -22,6 +24,9 @@ import org.netquorum.topologyfile.TopologyGenerator;
 //
 //   java -XX:+UseCompactObjectHeaders -Xmx16g -cp 'build/lib/*' benchmarks/StateScaling.java \
 //       SWITCHES RESERVATIONS SHAPE [per-hop]
+//
+// With -Devents=true, a second replica applies the same blocks without events, in alternation. The
+// output then has their cost for writes and for moves, and the time of queries that scan them all.
 
 static final int REPLACEMENT_COUNT = 100_000;
 
@@ -34,6 +39,8 @@ static final int UNCONFIRMED_WRITE_COUNT = 4000;
 /** The writes and confirmations of 0.5 ms at that rate. */
 static final int DECISIONS_PER_BLOCK = 100;
 
+static final int MOVE_COUNT = 150_000;
+static final int ALTERNATION_BLOCK_COUNT = 100;
 static final int CHUNK_BYTES = 128 << 10;
 static final int ORIGIN_ID = 2;
 static final DecisionContext REQUEST_CONTEXT =
@@ -42,6 +49,7 @@ static final double ZIPF_EXPONENT = 0.8;
 
 final SplittableRandom random = new SplittableRandom(1);
 final ReservationStateMachine state = new ReservationStateMachine(1);
+final ReservationStateMachine eventlessState = Boolean.getBoolean("events") ? new ReservationStateMachine(1) : null;
 ReplicaState leaderState;
 final BlockWriter writer = new BlockWriter();
 final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
@@ -54,6 +62,7 @@ boolean hasSegments;
 long logIndex;
 long searchNanos;
 long applyNanos;
+long eventlessNanos;
 long linkCount;
 long allocatedBytes;
 long logBytes;
@@ -84,7 +93,7 @@ void main(String[] arguments) throws IOException {
   IntStream.range(0, reservationCount).forEach(this::addReservation);
 
   for (int round = 0; round < ROUND_COUNT; round++) {
-    searchNanos = applyNanos = linkCount = allocatedBytes = logBytes = 0;
+    searchNanos = applyNanos = eventlessNanos = linkCount = allocatedBytes = logBytes = 0;
     for (int count = 0; count < REPLACEMENT_COUNT; count++) {
       int number = random.nextInt(reservationCount);
       int slot = leaderState.findSlot(formatId(number));
@@ -113,7 +122,60 @@ void main(String[] arguments) throws IOException {
   leaderState = state.copyState();
   System.out.printf(" copy_ms=%.1f", (System.nanoTime() - copyStartNanos) / 1e6);
   measureFilters();
+  if (eventlessState != null) {
+    measureEvents();
+  }
   measureSnapshot();
+}
+
+void measureEvents() {
+  System.out.printf(" write_event_percent=%.1f", 100.0 * applyNanos / eventlessNanos - 100);
+  for (int round = 0; round < ROUND_COUNT; round++) {
+    applyNanos = eventlessNanos = 0;
+    for (int slot = 0; slot < Math.min(MOVE_COUNT, leaderState.getSlotLimit()); slot++) {
+      moveRecord(leaderState.getRecord(slot));
+    }
+    applyBlocks();
+  }
+  System.out.printf(" move_event_percent=%.1f", 100.0 * applyNanos / eventlessNanos - 100);
+  BitSet switches = new BitSet();
+  switches.set(switchesByRank.getLast());
+  measureQuery("all", new EventFilter());
+  measureQuery("history", new EventFilter().requireReservation(formatId(0)));
+  measureQuery("switch", new EventFilter().requireElement(state.getInventory(), switches, 0));
+}
+
+/** Gives the record a new path on the same links, and confirms it. */
+void moveRecord(ReservationRecord record) {
+  if (record == null || !record.isConfirmed()) {
+    return;
+  }
+  int[] links = record.getCurrentPath().links();
+  long revision = writer.getSequence();
+  writer.addMove(record.slot(), 1, List.of(labelPath(record.demand(), links)), false);
+  leaderState.applyDecision(writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, record.slot() % 100, ORIGIN_ID, 0)), 0);
+  writer.addConfirm(record.slot(), LegRole.FORWARD_PRIMARY, revision);
+  leaderState.applyDecision(writer.endDecision(), 0);
+  if (writer.getDecisionCount() >= DECISIONS_PER_BLOCK) {
+    endBlock();
+  }
+}
+
+/** Prints the time of the state thread and of the worker in the last of 5 queries. */
+void measureQuery(String name, EventFilter filter) {
+  String result = "";
+  for (int count = 0; count < 5; count++) {
+    long startNanos = threads.getCurrentThreadCpuTime();
+    try (EventCapture capture = state.getState().getEvents().captureEvents()) {
+      long capturedNanos = threads.getCurrentThreadCpuTime();
+      int[] eventCount = {0};
+      capture.visitEvents(filter, false, 0, _ -> ++eventCount[0] > 0);
+      result =
+          " %s_events=%d/%.2f+%.0fms"
+              .formatted(name, eventCount[0], (capturedNanos - startNanos) / 1e6, (threads.getCurrentThreadCpuTime() - capturedNanos) / 1e6);
+    }
+  }
+  System.out.print(result);
 }
 
 /** Prints the slowest of 20 pages of 1,000 for the busiest source, one of its links, and a state. */
@@ -174,14 +236,17 @@ void addReservation(int number) {
   linkCount += links.length;
   int slot = leaderState.findFreeSlot();
   Demand demand = new Demand(source, destination, query.maxDelayMicros(), null);
-  NewPath path =
-      hasSegments
-          ? new SegmentLabeler(leaderState)
-              .labelPath(demand, LegRole.FORWARD_PRIMARY, links, SplitPoints.findSplitHop(state.getInventory(), links))
-          : new NewPath(LegRole.FORWARD_PRIMARY, links, leaderState.findFreeLabels(links), null);
+  NewPath path = labelPath(demand, links);
   writer.addCreate(
       slot, formatId(number), demand, leaderState.findFreeBindingLabel(source), 0, 1, List.of(path), true);
   endWrite(number, slot);
+}
+
+NewPath labelPath(Demand demand, int[] links) {
+  return hasSegments
+      ? new SegmentLabeler(leaderState)
+          .labelPath(demand, LegRole.FORWARD_PRIMARY, links, SplitPoints.findSplitHop(state.getInventory(), links))
+      : new NewPath(LegRole.FORWARD_PRIMARY, links, leaderState.findFreeLabels(links), null);
 }
 
 String formatId(int number) {
@@ -214,13 +279,38 @@ void endBlock() {
 
 void applyBlocks() {
   endBlock();
-  long startBytes = threads.getCurrentThreadAllocatedBytes();
-  long startNanos = threads.getCurrentThreadCpuTime();
   while (!blocks.isEmpty()) {
-    state.apply(++logIndex, blocks.remove());
+    List<ByteString> batch = Stream.generate(blocks::remove).limit(Math.min(blocks.size(), ALTERNATION_BLOCK_COUNT)).toList();
+    // Both replicas then find their blocks in the cache.
+    List<ByteString> timelessBatch = eventlessState == null ? List.of() : batch.stream().map(this::removeTime).toList();
+    boolean isEventlessFirst = logIndex / ALTERNATION_BLOCK_COUNT % 2 == 0;
+    eventlessNanos += isEventlessFirst ? applyBatch(eventlessState, timelessBatch) : 0;
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    applyNanos += applyBatch(state, batch);
+    allocatedBytes += threads.getCurrentThreadAllocatedBytes() - startBytes;
+    eventlessNanos += isEventlessFirst ? 0 : applyBatch(eventlessState, timelessBatch);
+    logIndex += batch.size();
   }
-  applyNanos += threads.getCurrentThreadCpuTime() - startNanos;
-  allocatedBytes += threads.getCurrentThreadAllocatedBytes() - startBytes;
+}
+
+/** Returns the CPU time. */
+long applyBatch(ReservationStateMachine replica, List<ByteString> batch) {
+  long startNanos = threads.getCurrentThreadCpuTime();
+  for (int index = 0; index < batch.size(); index++) {
+    replica.apply(logIndex + 1 + index, batch.get(index));
+  }
+  return threads.getCurrentThreadCpuTime() - startNanos;
+}
+
+/** A block without a time has no events. The time is its fourth varint. */
+ByteString removeTime(ByteString block) {
+  byte[] data = block.toByteArray();
+  for (int offset = 0, varintCount = 0; varintCount < 4; offset++) {
+    boolean isLastByte = data[offset] >= 0;
+    data[offset] &= (byte) (varintCount == 3 ? 0x80 : 0xff);
+    varintCount += isLastByte ? 1 : 0;
+  }
+  return ByteString.copyFrom(data);
 }
 
 void measureSnapshot() throws IOException {

@@ -13,7 +13,7 @@ import java.nio.ByteOrder;
  *               hasToken [tokenId:8] (reservation | counts | details)
  * reservation = tenant revision source oldBandwidth bandwidth downReason
  *               oldPath newPath oldStandbyPath newStandbyPath details
- * path        = NO_PATH | SAME_PATH | (hopCount + FIRST_HOP_CODE) link*
+ * path        = NO_PATH | SAME_PATH | (hopCount + FIRST_HOP_CODE) link:3*
  * counts      = movedCount:4 downCount:4 lastTimeMillis:8
  * </pre>
  *
@@ -45,6 +45,9 @@ final class EventFormat {
 
   static final int FIRST_HOP_CODE = 2;
 
+  /** An inventory has at most 8 million directed links. A fixed size needs no branch. */
+  static final int LINK_BYTES = 3;
+
   private EventFormat() {}
 
   static int readInt(byte[] data, int offset) {
@@ -53,6 +56,11 @@ final class EventFormat {
 
   static long readLong(byte[] data, int offset) {
     return (long) LONG.get(data, offset);
+  }
+
+  /** Reads the preceding byte too, since the link may end {@code data}. */
+  static int readLink(byte[] data, int offset) {
+    return readInt(data, offset - 1) >>> Byte.SIZE;
   }
 
   static int readEventLength(byte[] data, int offset) {

@@ -22,6 +22,7 @@ public final class EventHistory {
   private final boolean storesEvents;
   private final EventRing[] rings = new EventRing[EventClass.ALL.size()];
   private final EventWriter writer = new EventWriter();
+  private final RevisionComparison comparison = new RevisionComparison();
   private final LinkFailures failures = new LinkFailures();
 
   /** Weak, since the log may discard a captured snapshot without closing it. */
@@ -83,7 +84,7 @@ public final class EventHistory {
     if (!storesEvents) {
       return;
     }
-    EventKind kind = RevisionComparison.classifyChange(before, after);
+    EventKind kind = comparison.compareRecords(before, after);
     if (before != null && before.getRevision() == after.getRevision()) {
       // A further operation of the same decision, such as that of another leg.
       if (kind == EventKind.REVISED || before.getPhase() != Phase.ACTIVE) {
@@ -92,16 +93,15 @@ public final class EventHistory {
     } else if (LinkFailures.isLinkFailure(writer.cause, writer.causeLink)) {
       countFailure(kind);
     }
-    writer.writeRevision(prepareRing(kind), kind, before, after);
+    writer.writeRevision(prepareRing(kind), kind, before, after, comparison);
   }
 
   private void countFailure(EventKind kind) {
-    if (!failures.isInProgress(writer.cause, writer.causeLink, writer.timeMillis)) {
+    boolean isDown = kind == EventKind.DOWN;
+    while (!failures.tryCount(writer.cause, writer.causeLink, writer.timeMillis, isDown)) {
       EventRing.Page page = writer.writeLinkFailure(prepareRing(EventKind.LINK_FAILED));
       failures.addFailure(writer.cause, writer.causeLink, page, page.length);
     }
-    failures.countReservation(
-        writer.cause, writer.causeLink, writer.timeMillis, kind == EventKind.DOWN);
   }
 
   /** Returns whether an event of the current change would be stored. */

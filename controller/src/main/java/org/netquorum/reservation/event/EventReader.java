@@ -104,7 +104,8 @@ public final class EventReader {
       firstHops[path] = links.size();
       hopCounts[path] = code == EventFormat.NO_PATH ? ABSENT : code - EventFormat.FIRST_HOP_CODE;
       for (int hop = 0; hop < hopCounts[path]; hop++) {
-        links.add((int) readVarint());
+        links.add(EventFormat.readLink(data, offset));
+        offset += EventFormat.LINK_BYTES;
       }
     }
   }

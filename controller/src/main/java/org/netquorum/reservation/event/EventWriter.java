@@ -7,14 +7,11 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.LegRole;
 
 /** Appends events to rings in the {@link EventFormat}, with the context of the current change. */
 final class EventWriter {
   /** Bounds the fields of an event besides its names, links and details. */
   private static final int MAX_FIXED_BYTES = 128;
-
-  private static final int MAX_INT_BYTES = 5;
 
   DecisionCause cause = DecisionCause.UNKNOWN;
   int causeLink;
@@ -25,11 +22,15 @@ final class EventWriter {
   long lastNumber;
 
   void writeRevision(
-      EventRing ring, EventKind kind, @Nullable EncodedRecord before, EncodedRecord after) {
+      EventRing ring,
+      EventKind kind,
+      @Nullable EncodedRecord before,
+      EncodedRecord after,
+      RevisionComparison paths) {
     byte[] details = RevisionComparison.encodeEdit(before, after);
     int fieldCount = after.getLength() + (before == null ? 0 : before.getLength());
     EventRing.Page page =
-        ring.getLastPage(MAX_FIXED_BYTES + MAX_INT_BYTES * fieldCount + details.length);
+        ring.getLastPage(MAX_FIXED_BYTES + Integer.BYTES * fieldCount + details.length);
     byte[] data = page.data;
     int offset = writeVarint(data, startEvent(page), after.getIdByteCount());
     after.copyIdBytes(data, offset);
@@ -46,8 +47,10 @@ final class EventWriter {
     offset = writeVarint(data, offset, before == null ? 0 : before.getBandwidthMbps());
     offset = writeVarint(data, offset, after.getBandwidthMbps());
     data[offset++] = (byte) after.getDownReason().ordinal();
-    offset = writePaths(data, offset, before, after, LegRole.FORWARD_PRIMARY);
-    offset = writePaths(data, offset, before, after, LegRole.FORWARD_STANDBY);
+    offset = writePath(data, offset, before, paths.oldPath, /* isRepeated= */ false);
+    offset = writePath(data, offset, after, paths.newPath, paths.isPathUnchanged);
+    offset = writePath(data, offset, before, paths.oldStandbyPath, /* isRepeated= */ false);
+    offset = writePath(data, offset, after, paths.newStandbyPath, paths.isStandbyUnchanged);
     endEvent(page, kind, details.length == 0 ? offset : writeBytes(data, offset, details));
   }
 
@@ -60,11 +63,12 @@ final class EventWriter {
     endEvent(page, event.kind(), writeBytes(page.data, offset, details));
   }
 
-  /** Returns the page, which ends with the counts of the event. They are all 0. */
+  /** Returns the page, which ends with the counts of the event. They have no reservation yet. */
   EventRing.Page writeLinkFailure(EventRing ring) {
     EventRing.Page page = ring.getLastPage(MAX_FIXED_BYTES);
     int offset = writeContext(page.data, writeVarint(page.data, startEvent(page), 0), causeLink);
     Arrays.fill(page.data, offset, offset + EventFormat.COUNTS_BYTES, (byte) 0);
+    EventFormat.LONG.set(page.data, offset + EventFormat.LAST_TIME, timeMillis);
     endEvent(page, EventKind.LINK_FAILED, offset + EventFormat.COUNTS_BYTES);
     return page;
   }
@@ -97,30 +101,19 @@ final class EventWriter {
     return offset + Long.BYTES;
   }
 
-  private static int writePaths(
-      byte[] data, int start, @Nullable EncodedRecord before, EncodedRecord after, LegRole role) {
-    int oldPath = RevisionComparison.findCurrentPath(before, role);
-    int newPath = RevisionComparison.findCurrentPath(after, role);
-    if (before == null || oldPath == EncodedRecord.NO_PATH) {
-      data[start] = EventFormat.NO_PATH;
-      return writePath(data, start + 1, after, newPath);
-    }
-    int offset = writePath(data, start, before, oldPath);
-    return newPath != EncodedRecord.NO_PATH && before.hasSameLinks(oldPath, after, newPath)
-        ? writeVarint(data, offset, EventFormat.SAME_PATH)
-        : writePath(data, offset, after, newPath);
-  }
-
-  private static int writePath(byte[] data, int start, EncodedRecord record, int path) {
-    if (path == EncodedRecord.NO_PATH) {
-      return writeVarint(data, start, EventFormat.NO_PATH);
+  private static int writePath(
+      byte[] data, int start, @Nullable EncodedRecord record, int path, boolean isRepeated) {
+    if (isRepeated || record == null || path == EncodedRecord.NO_PATH) {
+      data[start] = (byte) (isRepeated ? EventFormat.SAME_PATH : EventFormat.NO_PATH);
+      return start + 1;
     }
     int hopCount = record.getHopCount(path);
     int offset = writeVarint(data, start, hopCount + EventFormat.FIRST_HOP_CODE);
     for (int hop = 0; hop < hopCount; hop++) {
-      offset = writeVarint(data, offset, record.getLink(path, hop));
+      // The next field overwrites the fourth byte.
+      EventFormat.INT.set(data, offset + EventFormat.LINK_BYTES * hop, record.getLink(path, hop));
     }
-    return offset;
+    return offset + EventFormat.LINK_BYTES * hopCount;
   }
 
   private static int writeBytes(byte[] data, int offset, byte[] bytes) {

@@ -22,27 +22,26 @@ final class LinkFailures {
     return cause == DecisionCause.LINK_DOWN ? link & ~1 : link | 1;
   }
 
-  boolean isInProgress(DecisionCause cause, int link, long timeMillis) {
-    Counts counts = countsByKey.get(computeKey(cause, link));
-    return counts != null
-        && timeMillis
-                - EventFormat.readLong(counts.page.data, counts.offset + EventFormat.LAST_TIME)
-            <= MAX_GAP_MILLIS;
-  }
-
   /** Registers the event that ends at {@code endOffset} of {@code page}. */
   void addFailure(DecisionCause cause, int link, EventRing.Page page, int endOffset) {
     countsByKey.put(
         computeKey(cause, link), new Counts(page, endOffset - EventFormat.COUNTS_BYTES));
   }
 
-  /** Requires a failure of {@code link}. */
-  void countReservation(DecisionCause cause, int link, long timeMillis, boolean isDown) {
+  /** Counts a reservation, or returns false if {@code link} has no failure in progress. */
+  boolean tryCount(DecisionCause cause, int link, long timeMillis, boolean isDown) {
     Counts counts = countsByKey.get(computeKey(cause, link));
+    if (counts == null
+        || timeMillis
+                - EventFormat.readLong(counts.page.data, counts.offset + EventFormat.LAST_TIME)
+            > MAX_GAP_MILLIS) {
+      return false;
+    }
     byte[] data = counts.page.getExclusiveData();
     int offset = counts.offset + (isDown ? EventFormat.DOWN_COUNT : EventFormat.MOVED_COUNT);
     EventFormat.INT.set(data, offset, EventFormat.readInt(data, offset) + 1);
     EventFormat.LONG.set(data, counts.offset + EventFormat.LAST_TIME, timeMillis);
+    return true;
   }
 
   void removeDiscardedFailures() {

@@ -6,45 +6,60 @@ import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord.Phase;
 
-/** Compares two revisions of a record. Only a change of its demand allocates memory. */
+/**
+ * The reusable result of comparing two revisions of a record. The reverse legs use the links of the
+ * forward ones, and so add nothing. Only a change of the demand allocates memory.
+ */
 final class RevisionComparison {
-  private RevisionComparison() {}
+  // The current paths of the two records, or NO_PATH.
+  int oldPath;
+  int newPath;
+  int oldStandbyPath;
+  int newStandbyPath;
 
-  /** Returns the current path of a leg, or {@link EncodedRecord#NO_PATH}. */
-  static int findCurrentPath(@Nullable EncodedRecord record, LegRole role) {
+  boolean isPathUnchanged;
+  boolean isStandbyUnchanged;
+
+  /** Sets the fields, and returns the kind of the change. */
+  EventKind compareRecords(@Nullable EncodedRecord before, EncodedRecord after) {
+    oldPath = findCurrentPath(before, LegRole.FORWARD_PRIMARY);
+    newPath = findCurrentPath(after, LegRole.FORWARD_PRIMARY);
+    oldStandbyPath = findCurrentPath(before, LegRole.FORWARD_STANDBY);
+    newStandbyPath = findCurrentPath(after, LegRole.FORWARD_STANDBY);
+    isPathUnchanged = before != null && isSamePath(before, oldPath, after, newPath);
+    isStandbyUnchanged =
+        before != null && isSamePath(before, oldStandbyPath, after, newStandbyPath);
+    return before == null ? EventKind.RESERVED : classifyChange(before, after);
+  }
+
+  private static int findCurrentPath(@Nullable EncodedRecord record, LegRole role) {
     return record != null && record.isLegActive(role)
         ? record.getLastPath(role)
         : EncodedRecord.NO_PATH;
   }
 
-  static boolean hasSamePath(
-      EncodedRecord before, LegRole oldRole, EncodedRecord after, LegRole newRole) {
-    int oldPath = findCurrentPath(before, oldRole);
-    int newPath = findCurrentPath(after, newRole);
-    return (oldPath == EncodedRecord.NO_PATH || newPath == EncodedRecord.NO_PATH)
-        ? oldPath == newPath
-        : before.hasSameLinks(oldPath, after, newPath);
+  private static boolean isSamePath(
+      EncodedRecord before, int beforePath, EncodedRecord after, int afterPath) {
+    return (beforePath == EncodedRecord.NO_PATH || afterPath == EncodedRecord.NO_PATH)
+        ? beforePath == afterPath
+        : before.hasSameLinks(beforePath, after, afterPath);
   }
 
-  /** The reverse legs use the links of the forward ones, and so add nothing. */
-  static EventKind classifyChange(@Nullable EncodedRecord before, EncodedRecord after) {
-    if (before == null) {
-      return EventKind.RESERVED;
+  private EventKind classifyChange(EncodedRecord before, EncodedRecord after) {
+    if (after.getPhase() == Phase.RELEASED) {
+      return EventKind.RELEASED;
     }
-    if (after.getPhase() != Phase.ACTIVE) {
-      if (after.getPhase() == Phase.RELEASED) {
-        return EventKind.RELEASED;
-      }
-      if (before.getDownReason() != after.getDownReason() || before.getPhase() == Phase.ACTIVE) {
+    if (after.getPhase() == Phase.DOWN) {
+      if (before.getPhase() == Phase.ACTIVE || before.getDownReason() != after.getDownReason()) {
         return EventKind.DOWN;
       }
     } else if (before.getPhase() == Phase.DOWN) {
       return EventKind.RESTORED;
-    } else if (!hasSamePath(before, LegRole.FORWARD_PRIMARY, after, LegRole.FORWARD_PRIMARY)) {
-      return hasSamePath(before, LegRole.FORWARD_STANDBY, after, LegRole.FORWARD_PRIMARY)
+    } else if (!isPathUnchanged) {
+      return isSamePath(before, oldStandbyPath, after, newPath)
           ? EventKind.PROMOTED
           : EventKind.MOVED;
-    } else if (!hasSamePath(before, LegRole.FORWARD_STANDBY, after, LegRole.FORWARD_STANDBY)) {
+    } else if (!isStandbyUnchanged) {
       return EventKind.STANDBY_CHANGED;
     }
     return before.getBandwidthMbps() == after.getBandwidthMbps()
