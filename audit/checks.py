@@ -467,18 +467,28 @@ def check_watch_order(events):
 def check_paths(events):
     directions = get_directions(events)
     for event in select_events(events, "reserve", "resize", "get"):
-        reply, path = event["reply"], event["reply"]["path"]
-        if reply["state"] == "DOWN":
-            yield not path, event
-            continue
-        links = [directions.get(each) for each in network.list_path_directions(reply)]
-        switches = [hop["switch"] for hop in path]
-        yield (bool(links) and None not in links and len(set(switches)) == len(switches)
-               and (switches[0], switches[-1]) == (reply["source"], reply["destination"])
-               and all((link["target"], link["target_port"]) == (hop["switch"], hop["in_port"])
-                       for link, hop in zip(links, path[1:]))
-               and sum(link["delay_us"] for link in links) == reply["delay_us"]
-               <= reply["max_delay_us"]), event
+        for reply in network.list_paths(event["reply"]):
+            path = reply["path"]
+            if reply["state"] == "DOWN":
+                yield not path, event
+                continue
+            links = [directions.get(each) for each in network.list_path_directions(reply)]
+            switches = [hop["switch"] for hop in path]
+            yield (bool(links) and None not in links and len(set(switches)) == len(switches)
+                   and (switches[0], switches[-1]) == (reply["source"], reply["destination"])
+                   and all((link["target"], link["target_port"]) == (hop["switch"], hop["in_port"])
+                           for link, hop in zip(links, path[1:]))
+                   and sum(link["delay_us"] for link in links) == reply["delay_us"]
+                   <= reply["max_delay_us"]), event
+
+
+@register_check("API a standby path shares no link or transit switch")
+def check_standby_paths(events):
+    for event in select_events(events, "reserve", "resize", "get"):
+        path, standby = event["reply"]["path"], event["reply"].get("standby_path")
+        if path and standby:
+            yield (path[0]["out_port"] != standby[0]["out_port"]
+                   and not {hop["switch"] for hop in path[1:-1]} & {hop["switch"] for hop in standby}), event
 
 
 @register_check("API NO_PATH means that no path meets the bound")
@@ -487,7 +497,8 @@ def check_no_path(events):
     directions = get_directions(events)
     # Without fault records, any link may have been down.
     for event in events if changes else []:
-        if event["op"] == "reserve" and event["outcome"] == "NO_PATH":
+        # A protected reserve needs two paths.
+        if event["op"] == "reserve" and event["outcome"] == "NO_PATH" and event["request"].get("protection") != "STANDBY":
             # A failure excuses a refusal until the view has aged out and damping has ended.
             excluded = {tuple(direction) for down, up in zip(changes[::2], changes[1::2])
                         if down["start"] < event["end"] and event["start"] < up["end"] + 9

@@ -48,9 +48,16 @@ def list_reverse_directions(reservation):
     return [(hop["switch"], hop["in_port"]) for hop in hops]
 
 
+def list_paths(reservation):
+    """Returns the reservation, and if it has a standby path, a copy whose path is that one."""
+    if not reservation.get("standby_path"):
+        return [reservation]
+    return [reservation, {**reservation, "path": reservation["standby_path"], "delay_us": reservation["standby_delay_us"]}]
+
+
 def sum_bookings(reservations):
     bookings = {}
-    for reservation in reservations:
+    for reservation in [each for original in reservations for each in list_paths(original)]:
         for direction in list_path_directions(reservation) + list_reverse_directions(reservation):
             bookings[direction] = bookings.get(direction, 0) + reservation["bandwidth_mbps"]
     return bookings

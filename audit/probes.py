@@ -44,17 +44,25 @@ def trace_reservations(cluster, recorder, generator):
     installed = [each for each in (listing["reply"]["reservations"] if listing else [])
                  if each["state"] == "INSTALLED" and not each["id"].startswith(switch.PREFIX)]
     for reservation in generator.sample(installed, min(8, len(installed))):
-        trace = json.loads(cluster.run_command("trace", reservation["id"], "--json", check=False).stdout)
+        trace_path(cluster, recorder, reservation, "path")
+        if reservation.get("standby_path"):
+            trace_path(cluster, recorder, reservation, "standby_path", "--standby")
+
+
+def trace_path(cluster, recorder, reservation, field, *options):
+    """The trace of a standby path starts at its second switch."""
+    first_index = 0 if field == "path" else 1
+    trace = json.loads(cluster.run_command("trace", reservation["id"], "--json", *options, check=False).stdout)
+    recorder.record_expectation(
+        f"the switches forward along the committed {field}",
+        [trace.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in trace.get("hops", [])]],
+        ["DELIVERED", [[hop["switch"], hop["out_port"]] for hop in reservation[field][first_index:]]], trace)
+    if reservation.get("bidirectional"):
+        reverse = trace.get("reverse", {})
         recorder.record_expectation(
-            "the switches forward along the committed path",
-            [trace.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in trace.get("hops", [])]],
-            ["DELIVERED", [[hop["switch"], hop["out_port"]] for hop in reservation["path"]]], trace)
-        if reservation.get("bidirectional"):
-            reverse = trace.get("reverse", {})
-            recorder.record_expectation(
-                "the reverse direction takes the same links",
-                [reverse.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in reverse.get("hops", [])]],
-                ["DELIVERED", [[hop["switch"], hop["in_port"]] for hop in reversed(reservation["path"])]], trace)
+            "the reverse direction takes the same links",
+            [reverse.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in reverse.get("hops", [])]],
+            ["DELIVERED", [[hop["switch"], hop["in_port"]] for hop in reservation[field][::-1][first_index:]]], trace)
 
 
 def map_concurrently(function, items):

@@ -91,7 +91,8 @@ class Workload:
         # The unique max_delay_us identifies the write that a read returns.
         number = next(self.counter)
         return {"source": source, "destination": destination, "bandwidth_mbps": bandwidth_mbps,
-                "max_delay_us": self.total_delay_us + number, "bidirectional": number % 3 == 0}
+                "max_delay_us": self.total_delay_us + number, "bidirectional": number % 3 == 0,
+                "protection": "STANDBY" if number % 4 == 0 else "NONE"}
 
     def change_hot_id(self, generator, url, _session):
         # The ids rotate, which bounds the number of unknown writes that the checker must order.

@@ -301,6 +301,26 @@ class BenchClusterTest {
   }
 
   @Test
+  void switchoversAreMeasuredApartFromRestorations() throws IOException {
+    startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
+    Path traceFile =
+        Files.writeString(
+            directory.resolve("trace.jsonl"),
+            """
+            {"at_ms": -1, "op": "reserve", "id": "plain", "source": "a", "destination": "b", "bandwidth_mbps": 1, "max_delay_us": 20}
+            {"at_ms": -1, "op": "reserve", "id": "one-way", "source": "a", "destination": "b", "bandwidth_mbps": 1, "max_delay_us": 20, "protection": "STANDBY"}
+            {"at_ms": -1, "op": "reserve", "id": "two-way", "source": "b", "destination": "a", "bandwidth_mbps": 1, "max_delay_us": 20, "protection": "STANDBY", "bidirectional": true}
+            {"at_ms": 1000, "op": "link_down", "switch": "a", "port": 1}
+            {"at_ms": 4000, "op": "link_up", "switch": "a", "port": 1}
+            """);
+    JsonNode report = runCheckedBench("--trace=" + traceFile);
+    assertEquals(1, report.at("/restore_ms/count").asInt());
+    assertEquals(2, report.at("/switchover_ms/count").asInt());
+    assertEquals(2, report.at("/switchover/affected_count").asInt());
+    runCommand("trace", "two-way", "--standby", "--directory", getClusterDirectory());
+  }
+
+  @Test
   void healthyWritesAvoidTheFailedLinkBeforeAndAfterTheWrite() throws IOException {
     startCluster(Files.writeString(directory.resolve("topology.json"), TRIANGLE), 3);
     // The resize moves "moved" from the direct link to the detour, so only its release is healthy.

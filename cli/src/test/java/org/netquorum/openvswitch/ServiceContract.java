@@ -160,7 +160,7 @@ abstract class ServiceContract extends DatapathContract {
   }
 
   /** Asserts that each host's frame reaches the other host as that host's frame. */
-  private void assertCarried(String host, byte[] frame, String otherHost, byte[] otherFrame)
+  void assertCarried(String host, byte[] frame, String otherHost, byte[] otherFrame)
       throws Exception {
     try (FrameStream forward =
             testbed.startStream(host, frame, otherFrame, CONFORMING_FRAMES_PER_SECOND);

@@ -1,5 +1,12 @@
 package org.netquorum.openvswitch;
 
+import org.netquorum.api.Hop;
+import org.netquorum.api.Protection;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReserveRequest;
+import static org.netquorum.openvswitch.DiamondNetwork.LONG_PATH;
+import static org.netquorum.openvswitch.DiamondNetwork.SHORT_PATH;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.netquorum.openvswitch.DiamondNetwork.SWITCHES;
 import static org.netquorum.openvswitch.Frames.VLAN_7;
@@ -56,6 +63,55 @@ class UserspaceDatapathTest extends ServiceContract {
   void portFailureMovesTheReservation(String failureScript, String repairScript) throws Exception {
     assertRestoredAfter(() -> changeNetwork("s2", failureScript, repairScript));
     waitUntil(() -> network.listRules("s2"), List::isEmpty);
+  }
+
+  @Test
+  void protectedServiceMovesToItsStandbyAndGetsANewOneAfterTheRepair() throws Exception {
+    reserveProtected(createRequest("protected", 1).setBidirectional(true));
+    changeNetwork("s2", "ip link set s2-2 down", "ip link set s2-2 up");
+    waitUntilInstalled("protected", LONG_PATH);
+    assertCarried("h1", createFrame(), "h2", createFrame());
+
+    try (FrameStream stream = startConformingStream(createFrame())) {
+      undoChanges();
+      waitUntil(
+          () -> getReservation(client, "protected"),
+          each -> each.getState() == ReservationState.INSTALLED && each.getStandbyPathCount() > 0);
+      stopAndAssertDelivered("h2", stream);
+    }
+  }
+
+  @Test
+  void ingressSwitchesOverWhileItsOwnerIsTheOnlyRunningController() throws Exception {
+    reserveProtected(createRequest("protected", 1));
+    String ownerId = client.getOwner(GetOwnerRequest.newBuilder().setId("s1").build()).getController();
+    for (int index = 0; index < controllers.size(); index++) {
+      if (!Member.formatId(index + 1).equals(ownerId)) {
+        Process controller = controllers.get(index);
+        sendSignal(controller, "STOP");
+        repairs.add(() -> sendSignal(controller, "CONT"));
+      }
+    }
+    changeNetwork("s2", "ip link set s2-1 down", "ip link set s2-1 up");
+    try (FrameStream stream = startConformingStream(createFrame())) {
+      waitUntil(stream::countFrames, counts -> counts.getReceivedCount("h2") > 0);
+    }
+    assertDelivered("h2", createFrame());
+    undoChanges();
+    waitUntil(() -> getReservation(client, "protected").getState(), ReservationState.INSTALLED::equals);
+  }
+
+  private void reserveProtected(ReserveRequest.Builder request) {
+    Reservation reservation =
+        client.reserve(request.setMatch(TO_H2).setProtection(Protection.STANDBY).build());
+    assertEquals(ReservationState.INSTALLED, reservation.getState());
+    assertEquals(SHORT_PATH, listSwitches(reservation));
+    assertEquals(LONG_PATH, reservation.getStandbyPathList().stream().map(Hop::getSwitch).toList());
+  }
+
+  private static void sendSignal(Process process, String signal) {
+    ProcessBuilder command = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid());
+    assertEquals(0, assertDoesNotThrow(() -> command.start().waitFor()));
   }
 
   @Test

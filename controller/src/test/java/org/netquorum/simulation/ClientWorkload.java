@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.Protection;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
@@ -70,6 +71,9 @@ final class ClientWorkload {
 
   /** Whether those with a match may be Ethernet services, which need the full MTU on all links. */
   boolean hasEthernetServices;
+
+  /** Whether two of three reserves ask for a standby path, and some resizes change that. */
+  boolean hasStandbys;
 
   private int idCount;
   private int reserveCount;
@@ -142,6 +146,10 @@ final class ClientWorkload {
               ResizeRequest.newBuilder()
                   .setId(state.getId())
                   .setBandwidthMbps(drawBandwidthMbps())
+                  .setProtection(
+                      hasStandbys && random.nextInt(4) == 0
+                          ? drawProtection()
+                          : Protection.PROTECTION_UNSPECIFIED)
                   .setExpectedRevision(drawExpectedRevision(state))
                   .setWaitFor(drawWaitFor())
                   .setRequestId(drawRequestId())
@@ -207,7 +215,14 @@ final class ClientWorkload {
     if (hasTwoWayReserves) {
       drawService(request, tag);
     }
+    if (hasStandbys && !request.getSource().equals(request.getDestination())) {
+      request.setProtection(drawProtection());
+    }
     return request;
+  }
+
+  private Protection drawProtection() {
+    return random.nextInt(3) == 0 ? Protection.NONE : Protection.STANDBY;
   }
 
   /** Every match gets an in_port, so that none overlaps the unique port of a reverse direction. */

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.simulation.checker.ReadyStandbys;
 import static org.netquorum.reservation.state.ReservationStateMachine.MAX_LINK_LABEL_COUNT;
 
 import java.io.PrintStream;
@@ -68,9 +69,11 @@ public final class ControllerSimulation {
   private final SimulatedOperator operator;
   private final CallCounter callCounter = new CallCounter();
   private final BookedForwarding bookedForwarding;
+  private final ReadyStandbys readyStandbys;
   private final Consumer<String> trace;
   private List<Integer> priorities = List.of();
   private boolean hasTwoWayReserves;
+  private boolean hasStandbys;
   private boolean hasFullMtus = true;
   private boolean faultPhase = true;
 
@@ -98,6 +101,7 @@ public final class ControllerSimulation {
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     bookedForwarding = new BookedForwarding(deployment);
+    readyStandbys = new ReadyStandbys(deployment);
     if (seed % 3 == 0) {
       reduceLinkMtus();
     }
@@ -218,6 +222,24 @@ public final class ControllerSimulation {
     return installed;
   }
 
+  /**
+   * Mixes protected and plain reservations under more link failures. Seeds take turns with two-way
+   * services, priorities and isolated ingresses. Returns the number of local switchovers.
+   */
+  static int runSeedWithStandbys(long seed, PrintStream traceOutput) {
+    var simulation = new ControllerSimulation(seed, traceOutput);
+    simulation.hasStandbys = true;
+    simulation.hasTwoWayReserves = seed % 2 == 0;
+    simulation.priorities = seed % 4 < 2 ? List.of() : List.of(1, 4, 7);
+    List<FaultInjector.Fault> faultKinds = FaultInjector.drawFaultKinds(simulation.random);
+    faultKinds.addAll(Collections.nCopies(faultKinds.size() / 2 + 1, FaultInjector.Fault.LINK_FAILURE));
+    if (seed % 5 == 0) {
+      faultKinds.add(FaultInjector.Fault.ISOLATED_INGRESS);
+    }
+    simulation.runPhases(faultKinds, _ -> true);
+    return simulation.readyStandbys.getSwitchoverCount();
+  }
+
   /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
   static Result runSeedWithChecker(long seed, String checkerName, FaultInjector.Fault fault) {
     return new ControllerSimulation(seed, null)
@@ -274,6 +296,7 @@ public final class ControllerSimulation {
             new MonotonicRevisions(history),
             new LinkCapacity(deployment.getDataPlane(), networkHistory),
             bookedForwarding,
+            readyStandbys,
             new SwitchCapacity(deployment),
             new DisjointMatches(),
             new SingleOwner(deployment),
@@ -299,6 +322,7 @@ public final class ControllerSimulation {
     ClientWorkload workload = new ClientWorkload(deployment);
     workload.priorities = priorities;
     workload.hasTwoWayReserves = hasTwoWayReserves;
+    workload.hasStandbys = hasStandbys;
     workload.hasEthernetServices = hasFullMtus;
     repeatDuringFaults(random.nextInt(8, 40), workload::startCalls);
     repeatDuringFaults(random.nextInt(150, 1200), faults::injectFault);

@@ -91,6 +91,17 @@ class ControllerSimulationTest {
   }
 
   @Test
+  void standbyPathsUnderFaultsBreakNoPromise() {
+    int switchoverCount = 0;
+    for (long seed : new long[] {1, 2, 3, 5, 18, 20}) {
+      switchoverCount +=
+          assertDoesNotThrow(
+              () -> ControllerSimulation.runSeedWithStandbys(seed, null), "seed " + seed);
+    }
+    assertTrue(switchoverCount >= 4, "only " + switchoverCount + " ingresses switched over");
+  }
+
+  @Test
   void reusedLabelsBreakNoPromise() {
     long reuseCount = 0;
     long sharedReuseCount = 0;

@@ -157,6 +157,53 @@ public final class DataPlane {
         .toList();
   }
 
+  /** Returns the directions of the path and of the standby path. */
+  public List<Integer> getBookedDirections(Reservation reservation) {
+    return Stream.of(reservation, ReservationDirections.selectStandby(reservation))
+        .flatMap(each -> getDirections(each).stream())
+        .toList();
+  }
+
+  /** Returns whether {@code direction} shares no link or transit switch with {@code path}. */
+  public boolean isDisjoint(List<Integer> path, int direction) {
+    List<Integer> transitSwitches = path.stream().skip(1).map(this::getSourceSwitch).toList();
+    return !path.contains(direction)
+        && !path.contains(direction ^ 1)
+        && !transitSwitches.contains(getSourceSwitch(direction ^ 1));
+  }
+
+  /** Returns whether two disjoint paths meet the bound. It tries every simple path as the first. */
+  public boolean hasPathPair(
+      String sourceId, String destinationId, long maxDelayMicros, IntPredicate isUsable) {
+    return listPaths(List.of(), getSwitchIndex(sourceId), getSwitchIndex(destinationId), isUsable)
+        .filter(path ->
+            !path.isEmpty()
+                && path.stream().mapToLong(direction -> getLink(direction / 2).getDelayUs()).sum()
+                    <= maxDelayMicros)
+        .anyMatch(path ->
+            computeMinDelayMicros(
+                    sourceId, destinationId, isUsable.and(direction -> isDisjoint(path, direction)))
+                <= maxDelayMicros);
+  }
+
+  private Stream<List<Integer>> listPaths(
+      List<Integer> prefix, int current, int destination, IntPredicate isUsable) {
+    if (current == destination) {
+      return Stream.of(prefix);
+    }
+    return IntStream.range(0, sourcePorts.size())
+        .filter(isUsable.and(direction -> getSourceSwitch(direction) == current))
+        .filter(direction ->
+            prefix.stream().noneMatch(hop -> getSourceSwitch(hop) == getSourceSwitch(direction ^ 1)))
+        .boxed()
+        .flatMap(direction ->
+            listPaths(
+                Stream.concat(prefix.stream(), Stream.of(direction)).toList(),
+                getSourceSwitch(direction ^ 1),
+                destination,
+                isUsable));
+  }
+
   public boolean isLinkUp(int linkIndex) {
     return !downLinks.get(linkIndex);
   }
@@ -235,6 +282,25 @@ public final class DataPlane {
     Packet packet = convertToModel(getIngressMatch(reservation)).createPacket();
     return followPacket(
         source, getSwitch(source).getTables().model.tracePacket(packet, Lookup.CACHE));
+  }
+
+  /** Returns the route of a packet that the ingress sends on {@code direction} with {@code labels}. */
+  public PacketTrace traceLabels(int direction, int[] labels, boolean isEthernet) {
+    Packet packet = new Packet();
+    for (int depth = labels.length - 1; depth >= 0; depth--) {
+      if (isEthernet && depth == labels.length - 1) {
+        packet = packet.encapsulateFrame().setField(Field.MPLS_LABEL, labels[depth]);
+      } else {
+        packet.pushLabel(labels[depth]);
+      }
+    }
+    PortId arrival = cabling.getPeer(getSourcePort(direction));
+    return followPacket(
+        arrival.switchIndex(),
+        getSwitch(arrival.switchIndex())
+            .getTables()
+            .model
+            .tracePacket(packet.copyForPort(arrival.port()), Lookup.TABLES));
   }
 
   public boolean isDelivered(Reservation reservation, PacketTrace trace) {

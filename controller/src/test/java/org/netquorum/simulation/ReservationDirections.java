@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.Hop;
 import java.util.List;
 import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
@@ -20,17 +21,30 @@ public final class ReservationDirections {
             .setSource(reservation.getDestination())
             .setDestination(reservation.getSource())
             .setBindingLabel(reservation.getReverseBindingLabel())
-            .clearPath();
-    reservation
-        .getPathList()
-        .reversed()
-        .forEach(hop ->
-            reverse.addPath(
-                hop.toBuilder().setInPort(hop.getOutPort()).setOutPort(hop.getInPort())));
+            .clearPath()
+            .addAllPath(reverseHops(reservation.getPathList()))
+            .clearStandbyPath()
+            .addAllStandbyPath(reverseHops(reservation.getStandbyPathList()));
     if (reservation.hasMatch()) {
       reverse.setMatch(reverseMatch(reservation.getMatch(), reservation.getPayload()));
     }
     return List.of(reservation, reverse.build());
+  }
+
+  private static List<Hop> reverseHops(List<Hop> hops) {
+    return hops.reversed().stream()
+        .map(hop -> hop.toBuilder().setInPort(hop.getOutPort()).setOutPort(hop.getInPort()).build())
+        .toList();
+  }
+
+  /** Returns {@code reservation} with its standby path, which may be empty, as its only path. */
+  public static Reservation selectStandby(Reservation reservation) {
+    return reservation.toBuilder()
+        .clearPath()
+        .addAllPath(reservation.getStandbyPathList())
+        .setDelayUs(reservation.getStandbyDelayUs())
+        .clearStandbyPath()
+        .build();
   }
 
   /** Returns the directions without paths. An Ethernet request must name its payload and VLANs. */

@@ -1,5 +1,8 @@
 package org.netquorum.simulation.checker;
 
+import java.util.function.IntPredicate;
+import org.netquorum.api.Protection;
+import org.netquorum.model.ReservationTable;
 import static org.netquorum.simulation.ReservationDirections.listDirections;
 
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ import org.netquorum.southbound.openflow.Instruction;
 
 /**
  * Without faults and without an operator, all members become ready and own all switches. Every
- * reservation is {@code INSTALLED}, or {@code DOWN} because no path fits. The bookings, rules and
+ * reservation is {@code INSTALLED}, or {@code DOWN} because no path fits, and has its standby path if one fits. The bookings, rules and
  * meters are exactly those of the reservations.
  */
 public final class Convergence {
@@ -157,8 +160,19 @@ public final class Convergence {
       if (!isSettled(reservation, trace, bookings, entries)) {
         return Optional.of("the packets of " + reservation + " take " + trace);
       }
-      trace
-          .directions()
+      if (reservation.getStandbyPathCount() > 0) {
+        ReservationTable state =
+            deployment.getHost(operator.getMemberIds().getFirst()).getAssembly().getReservations();
+        PacketTrace standby = ReadyStandbys.traceStandby(dataPlane, state, reservation);
+        if (standby == null || !ReadyStandbys.followsStandby(dataPlane, reservation, standby)) {
+          return Optional.of("the packets on the standby path of " + reservation + " take " + standby);
+        }
+        usedRules.addAll(standby.pathRules());
+      } else if (lacksFeasibleStandby(reservation, bookings, entries)) {
+        return Optional.of("a standby path fits, but is missing in " + reservation);
+      }
+      dataPlane
+          .getBookedDirections(reservation)
           .forEach(direction -> reservedMbps[direction] += reservation.getBandwidthMbps());
       usedRules.addAll(trace.pathRules());
       findKeptEgressRules(reservation).forEach(usedRules::add);
@@ -220,7 +234,7 @@ public final class Convergence {
   /** Returns whether {@code direction} carried fewer paths than it has labels at the last check. */
   boolean hasFreeLabel(int direction) {
     return listCheckedDirections().stream()
-            .filter(reservation -> dataPlane.getDirections(reservation).contains(direction))
+            .filter(reservation -> dataPlane.getBookedDirections(reservation).contains(direction))
             .count()
         < deployment.getSettings().linkLabelCount();
   }
@@ -231,6 +245,29 @@ public final class Convergence {
         && ExactAdmission.getFreeMbps(bookings.get(direction))
                 + sumPreemptibleMbps(reservation, direction)
             >= reservation.getBandwidthMbps();
+  }
+
+  /** A standby path preempts nothing, and leaves the path in use where it is. */
+  private boolean lacksFeasibleStandby(
+      Reservation reservation, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
+    List<Integer> path = dataPlane.getDirections(reservation);
+    IntPredicate isFree =
+        direction ->
+            hasFreeLabel(direction)
+                && ExactAdmission.getFreeMbps(bookings.get(direction))
+                    >= reservation.getBandwidthMbps();
+    return reservation.getProtection() == Protection.STANDBY
+        && !path.isEmpty()
+        && dataPlane.computeMinDelayMicros(
+                reservation.getSource(),
+                reservation.getDestination(),
+                direction ->
+                    dataPlane.isDisjoint(path, direction)
+                        && isFree.test(direction)
+                        && (!reservation.getBidirectional() || isFree.test(direction ^ 1))
+                        && entries.canEnter(
+                            direction, reservation.getDestination(), /* isMove= */ false))
+            <= reservation.getMaxDelayUs();
   }
 
   private long sumPreemptibleMbps(Reservation winner, int direction) {

@@ -1,5 +1,6 @@
 package org.netquorum.simulation.checker;
 
+import static org.netquorum.simulation.ReservationDirections.selectStandby;
 import static org.netquorum.simulation.ReservationDirections.listDirections;
 
 import java.util.HashMap;
@@ -36,8 +37,8 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.Pipeline;
 
 /**
- * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path and
- * rate, and from then on every switch command keeps the packets flowing, through all moves and
+ * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path, or
+ * after a link failure its standby path, and its rate, and from then on every switch command keeps the packets flowing, through all moves and
  * resizes. Only a release, a preemption, a failed link, a switch without power or a full table that
  * refuses the drop rule of a narrower match interrupts them. After a confirmed release they never
  * flow again.
@@ -174,18 +175,22 @@ public final class InstalledDelivery implements DeploymentObserver {
                     && write.mayHaveTakenEffect()
                     && write.getEndTimestamp() > call.getStartTimestamp())
             .map(write -> ((ResizeRequest) write.getRequest()).getBandwidthMbps());
+    List<Reservation> paths =
+        reservation.getStandbyPathCount() > 0
+                && hasLinkFailedSince(firstReserve.getStartNanos() - MAX_REPORT_AGE_NANOS)
+            ? List.of(reservation, selectStandby(reservation))
+            : List.of(reservation);
     boolean wasDelivered =
         Stream.concat(Stream.of(reservation.getBandwidthMbps()), concurrentMbps)
-            .anyMatch(mbps ->
-                deliveredRoutes.contains(
+            .flatMap(mbps -> paths.stream().map(path ->
                     new Route(
                         DataPlane.getIngressMatch(reservation),
-                        dataPlane.getDirections(reservation),
+                        dataPlane.getDirections(path),
                         DataPlane.getEgressPort(reservation),
-                        1000 * mbps)));
+                        1000 * mbps))).anyMatch(deliveredRoutes::contains);
     InvariantViolation.check(
         wasDelivered
-            || reservation.getPathList().stream()
+            || paths.stream().flatMap(path -> path.getPathList().stream())
                 .anyMatch(
                     hop -> hasLostTables(dataPlane.getSwitchIndex(hop.getSwitch()), firstReserve)),
         this,

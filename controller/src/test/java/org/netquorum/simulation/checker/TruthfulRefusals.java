@@ -1,5 +1,6 @@
 package org.netquorum.simulation.checker;
 
+import org.netquorum.api.Protection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,10 @@ public final class TruthfulRefusals implements DeploymentObserver {
   }
 
   private boolean hasPath(ReserveRequest request, IntPredicate isUsable) {
+    if (request.getProtection() == Protection.STANDBY) {
+      return dataPlane.hasPathPair(
+          request.getSource(), request.getDestination(), request.getMaxDelayUs(), isUsable);
+    }
     return dataPlane.computeMinDelayMicros(request.getSource(), request.getDestination(), isUsable)
         <= request.getMaxDelayUs();
   }
