@@ -44,7 +44,7 @@ def create_history():
     exclusive_release = {**exclusive, "op": "release", "request": {"request_id": 2, "expected_revision": 5},
                          "reply": {"confirmed": True}}
     events = {
-        "inventory": {"op": "inventory", "reply": {"links": [LINK]}},
+        "inventory": {"op": "inventory", "reply": {"links": [LINK, {**LINK, "source_port": 2, "target_port": 2}]}},
         "refused": {"op": "reserve", "id": "x", "outcome": "NO_PATH", "status": 409,
                     "request": {**REQUEST, "max_delay_us": 9}, "reply": {"message": "no path"}},
         "slow_disks": {"op": "slow_disks", "delay_seconds": 0.4, "end": 3.9},
@@ -102,6 +102,9 @@ def create_history():
         "repeated_reserve": {**exclusive_reserve, "repeated": True, "outcome": "NOT_FOUND", "start": 301, "end": 302},
         "released_get": {"op": "get", "id": "e", "outcome": "NOT_FOUND", "reply": exclusive_reserve["reply"],
                          "start": 303, "end": 304},
+        "protected_reserve": {"op": "reserve", "id": "p", "request": REQUEST, "start": 400, "end": 401, "reply": {
+            **RESERVATION, "id": "p", "revision": 9, "standby_delay_us": 10, "standby_path": [
+                {"switch": "a", "in_port": 0, "out_port": 2}, {"switch": "b", "in_port": 2, "out_port": 0}]}},
         "revocation": {"op": "revoke_token", "id": "t"},
         "revoked": {"op": "get", "id": "t", "token_name": "t", "outcome": "UNAUTHENTICATED", "status": 401,
                     "reply": {"message": "unknown token"}},
@@ -175,6 +178,8 @@ CORRUPTIONS = [
     (checks.check_catch_up, "listing.reply.reservations", []),
     (checks.check_paths, "get.reply.path.1.in_port", 2),
     (checks.check_paths, "get.reply.max_delay_us", 9),
+    (checks.check_paths, "protected_reserve.reply.standby_delay_us", 9),
+    (checks.check_standby_paths, "protected_reserve.reply.standby_path", RESERVATION["path"]),
     (checks.check_no_path, "refused.request.max_delay_us", 10),
     (checks.check_paging, "listing.reply.reservations", [RESERVATION] * 2),
     (checks.check_errors, "refused.status", 500),

@@ -1,13 +1,9 @@
 package org.netquorum.openvswitch;
 
-import org.netquorum.api.Hop;
-import org.netquorum.api.Protection;
-import org.netquorum.api.Reservation;
-import org.netquorum.api.ReserveRequest;
-import static org.netquorum.openvswitch.DiamondNetwork.LONG_PATH;
-import static org.netquorum.openvswitch.DiamondNetwork.SHORT_PATH;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.netquorum.openvswitch.DiamondNetwork.LONG_PATH;
+import static org.netquorum.openvswitch.DiamondNetwork.SHORT_PATH;
 import static org.netquorum.openvswitch.DiamondNetwork.SWITCHES;
 import static org.netquorum.openvswitch.Frames.VLAN_7;
 import static org.netquorum.openvswitch.Frames.createFrame;
@@ -24,10 +20,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.GetOwnerRequest;
+import org.netquorum.api.Hop;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.Match;
+import org.netquorum.api.Protection;
 import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
@@ -84,7 +84,8 @@ class UserspaceDatapathTest extends ServiceContract {
   @Test
   void ingressSwitchesOverWhileItsOwnerIsTheOnlyRunningController() throws Exception {
     reserveProtected(createRequest("protected", 1));
-    String ownerId = client.getOwner(GetOwnerRequest.newBuilder().setId("s1").build()).getController();
+    String ownerId =
+        client.getOwner(GetOwnerRequest.newBuilder().setId("s1").build()).getController();
     for (int index = 0; index < controllers.size(); index++) {
       if (!Member.formatId(index + 1).equals(ownerId)) {
         Process controller = controllers.get(index);
@@ -98,7 +99,8 @@ class UserspaceDatapathTest extends ServiceContract {
     }
     assertDelivered("h2", createFrame());
     undoChanges();
-    waitUntil(() -> getReservation(client, "protected").getState(), ReservationState.INSTALLED::equals);
+    waitUntil(
+        () -> getReservation(client, "protected").getState(), ReservationState.INSTALLED::equals);
   }
 
   private void reserveProtected(ReserveRequest.Builder request) {
@@ -110,7 +112,8 @@ class UserspaceDatapathTest extends ServiceContract {
   }
 
   private static void sendSignal(Process process, String signal) {
-    ProcessBuilder command = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid());
+    ProcessBuilder command =
+        new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid());
     assertEquals(0, assertDoesNotThrow(() -> command.start().waitFor()));
   }
 

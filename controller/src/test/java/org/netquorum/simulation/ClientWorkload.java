@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.api.Protection;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Match;
 import org.netquorum.api.OwnershipServiceGrpc;
 import org.netquorum.api.Payload;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;

@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.simulation.checker.ReadyStandbys;
 import static org.netquorum.reservation.state.ReservationStateMachine.MAX_LINK_LABEL_COUNT;
 
 import java.io.PrintStream;
@@ -42,6 +41,7 @@ import org.netquorum.simulation.checker.LinkCapacity;
 import org.netquorum.simulation.checker.MinorityRefusal;
 import org.netquorum.simulation.checker.MonotonicRevisions;
 import org.netquorum.simulation.checker.NetworkHistory;
+import org.netquorum.simulation.checker.ReadyStandbys;
 import org.netquorum.simulation.checker.ReservationHistory;
 import org.netquorum.simulation.checker.SingleOwner;
 import org.netquorum.simulation.checker.StoppableMinority;
@@ -232,7 +232,8 @@ public final class ControllerSimulation {
     simulation.hasTwoWayReserves = seed % 2 == 0;
     simulation.priorities = seed % 4 < 2 ? List.of() : List.of(1, 4, 7);
     List<FaultInjector.Fault> faultKinds = FaultInjector.drawFaultKinds(simulation.random);
-    faultKinds.addAll(Collections.nCopies(faultKinds.size() / 2 + 1, FaultInjector.Fault.LINK_FAILURE));
+    faultKinds.addAll(
+        Collections.nCopies(faultKinds.size() / 2 + 1, FaultInjector.Fault.LINK_FAILURE));
     if (seed % 5 == 0) {
       faultKinds.add(FaultInjector.Fault.ISOLATED_INGRESS);
     }

@@ -93,7 +93,7 @@ class ControllerSimulationTest {
   @Test
   void standbyPathsUnderFaultsBreakNoPromise() {
     int switchoverCount = 0;
-    for (long seed : new long[] {1, 2, 3, 5, 18, 20}) {
+    for (long seed : new long[] {4, 7, 12, 14, 17, 20}) {
       switchoverCount +=
           assertDoesNotThrow(
               () -> ControllerSimulation.runSeedWithStandbys(seed, null), "seed " + seed);

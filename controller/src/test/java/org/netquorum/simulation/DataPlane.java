@@ -194,7 +194,8 @@ public final class DataPlane {
     return IntStream.range(0, sourcePorts.size())
         .filter(isUsable.and(direction -> getSourceSwitch(direction) == current))
         .filter(direction ->
-            prefix.stream().noneMatch(hop -> getSourceSwitch(hop) == getSourceSwitch(direction ^ 1)))
+            prefix.stream()
+                .noneMatch(hop -> getSourceSwitch(hop) == getSourceSwitch(direction ^ 1)))
         .boxed()
         .flatMap(direction ->
             listPaths(
@@ -284,7 +285,9 @@ public final class DataPlane {
         source, getSwitch(source).getTables().model.tracePacket(packet, Lookup.CACHE));
   }
 
-  /** Returns the route of a packet that the ingress sends on {@code direction} with {@code labels}. */
+  /**
+   * Returns the route of a packet that the ingress sends on {@code direction} with {@code labels}.
+   */
   public PacketTrace traceLabels(int direction, int[] labels, boolean isEthernet) {
     Packet packet = new Packet();
     for (int depth = labels.length - 1; depth >= 0; depth--) {

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Protection;
 import org.netquorum.api.Reservation;
-import org.netquorum.server.ControllerEnvironment.ControllerThread;
+import org.netquorum.runtime.ControllerThread;
 import org.netquorum.simulation.checker.BookedForwarding;
 
 /** A two-way reservation over x, whose standby path crosses y, while the log makes no progress. */

@@ -1,7 +1,7 @@
 package org.netquorum.simulation;
 
-import org.netquorum.api.Hop;
 import java.util.List;
+import org.netquorum.api.Hop;
 import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
 import org.netquorum.api.Reservation;

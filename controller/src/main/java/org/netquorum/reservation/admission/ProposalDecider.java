@@ -115,7 +115,9 @@ final class ProposalDecider {
         addKeyIfActive(record);
         log.getWriter().addConfirm(record.getSlot(), role, revision);
         long neededMbps = unconfirmedResizes.confirmRevision(record, role, revision);
-        if (neededMbps > 0 && neededMbps < record.getBookedMbps(record.getLastPath(role))) {
+        if (neededMbps > 0
+            && record.isLegActive(role)
+            && neededMbps < record.getBookedMbps(record.getLastPath(role))) {
           log.getWriter().addLowerBooking(record.getSlot(), role, neededMbps);
         }
         log.endDecision(DecisionCause.SWITCH_REPORT, pending);

@@ -1,8 +1,5 @@
 package org.netquorum.simulation.checker;
 
-import java.util.function.IntPredicate;
-import org.netquorum.api.Protection;
-import org.netquorum.model.ReservationTable;
 import static org.netquorum.simulation.ReservationDirections.listDirections;
 
 import java.util.ArrayList;
@@ -12,13 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.LinkBooking;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.simulation.DataPlane;
 import org.netquorum.simulation.PacketTrace;
 import org.netquorum.simulation.SimulatedDeployment;
@@ -28,8 +28,8 @@ import org.netquorum.southbound.openflow.Instruction;
 
 /**
  * Without faults and without an operator, all members become ready and own all switches. Every
- * reservation is {@code INSTALLED}, or {@code DOWN} because no path fits, and has its standby path if one fits. The bookings, rules and
- * meters are exactly those of the reservations.
+ * reservation is {@code INSTALLED}, or {@code DOWN} because no path fits, and has its standby path
+ * if one fits. The bookings, rules and meters are exactly those of the reservations.
  */
 public final class Convergence {
   private static final long TIMEOUT_MILLIS = 60_000;
@@ -165,7 +165,8 @@ public final class Convergence {
             deployment.getHost(operator.getMemberIds().getFirst()).getAssembly().getReservations();
         PacketTrace standby = ReadyStandbys.traceStandby(dataPlane, state, reservation);
         if (standby == null || !ReadyStandbys.followsStandby(dataPlane, reservation, standby)) {
-          return Optional.of("the packets on the standby path of " + reservation + " take " + standby);
+          return Optional.of(
+              "the packets on the standby path of " + reservation + " take " + standby);
         }
         usedRules.addAll(standby.pathRules());
       } else if (lacksFeasibleStandby(reservation, bookings, entries)) {

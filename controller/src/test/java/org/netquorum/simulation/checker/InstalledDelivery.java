@@ -1,7 +1,7 @@
 package org.netquorum.simulation.checker;
 
-import static org.netquorum.simulation.ReservationDirections.selectStandby;
 import static org.netquorum.simulation.ReservationDirections.listDirections;
+import static org.netquorum.simulation.ReservationDirections.selectStandby;
 
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,10 +38,10 @@ import org.netquorum.southbound.openflow.Pipeline;
 
 /**
  * {@code INSTALLED} means that packets are delivered. The switches have had the reply's path, or
- * after a link failure its standby path, and its rate, and from then on every switch command keeps the packets flowing, through all moves and
- * resizes. Only a release, a preemption, a failed link, a switch without power or a full table that
- * refuses the drop rule of a narrower match interrupts them. After a confirmed release they never
- * flow again.
+ * after a link failure its standby path, and its rate, and from then on every switch command keeps
+ * the packets flowing, through all moves and resizes. Only a release, a preemption, a failed link,
+ * a switch without power or a full table that refuses the drop rule of a narrower match interrupts
+ * them. After a confirmed release they never flow again.
  */
 public final class InstalledDelivery implements DeploymentObserver {
   /**
@@ -182,15 +182,19 @@ public final class InstalledDelivery implements DeploymentObserver {
             : List.of(reservation);
     boolean wasDelivered =
         Stream.concat(Stream.of(reservation.getBandwidthMbps()), concurrentMbps)
-            .flatMap(mbps -> paths.stream().map(path ->
-                    new Route(
-                        DataPlane.getIngressMatch(reservation),
-                        dataPlane.getDirections(path),
-                        DataPlane.getEgressPort(reservation),
-                        1000 * mbps))).anyMatch(deliveredRoutes::contains);
+            .flatMap(mbps ->
+                paths.stream()
+                    .map(path ->
+                        new Route(
+                            DataPlane.getIngressMatch(reservation),
+                            dataPlane.getDirections(path),
+                            DataPlane.getEgressPort(reservation),
+                            1000 * mbps)))
+            .anyMatch(deliveredRoutes::contains);
     InvariantViolation.check(
         wasDelivered
-            || paths.stream().flatMap(path -> path.getPathList().stream())
+            || paths.stream()
+                .flatMap(path -> path.getPathList().stream())
                 .anyMatch(
                     hop -> hasLostTables(dataPlane.getSwitchIndex(hop.getSwitch()), firstReserve)),
         this,

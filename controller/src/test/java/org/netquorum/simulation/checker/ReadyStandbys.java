@@ -107,10 +107,15 @@ public final class ReadyStandbys implements DeploymentObserver {
     return state
         .copyRecords()
         .filter(record ->
-            record.id().equals(reservation.getId()) && record.revision() == reservation.getRevision())
+            record.id().equals(reservation.getId())
+                && record.revision() == reservation.getRevision())
         .flatMap(record -> record.listDirections().stream())
         .filter(direction ->
-            state.getInventory().getSwitch(direction.demand().source()).id().equals(reservation.getSource()))
+            state
+                .getInventory()
+                .getSwitch(direction.demand().source())
+                .id()
+                .equals(reservation.getSource()))
         .map(ReservationRecord::getStandbyPath)
         .map(path ->
             dataPlane.traceLabels(

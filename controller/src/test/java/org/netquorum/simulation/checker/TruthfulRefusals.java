@@ -1,11 +1,11 @@
 package org.netquorum.simulation.checker;
 
-import org.netquorum.api.Protection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.netquorum.api.Node;
+import org.netquorum.api.Protection;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.simulation.InvariantViolation;
