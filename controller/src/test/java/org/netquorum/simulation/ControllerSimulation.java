@@ -243,9 +243,10 @@ public final class ControllerSimulation {
 
   /** Enables one kind of fault and, of the checkers that observe each event, only the named one. */
   static Result runSeedWithChecker(long seed, String checkerName, FaultInjector.Fault fault) {
-    return new ControllerSimulation(seed, null)
-        .runPhases(
-            List.of(fault), checker -> checker.getClass().getSimpleName().equals(checkerName));
+    var simulation = new ControllerSimulation(seed, null);
+    simulation.hasStandbys = checkerName.equals(ReadyStandbys.class.getSimpleName());
+    return simulation.runPhases(
+        List.of(fault), checker -> checker.getClass().getSimpleName().equals(checkerName));
   }
 
   /**

@@ -42,6 +42,8 @@ class SeededBugTest {
             ~ table.runWhenRevalidated( ~ ((java.util.concurrent.Executor) Runnable::run).execute(
           Convergence ~ ISOLATED_INGRESS ~ never answer a gate at its source ~ southbound/rules/GateTracker \
             ~ case OPENING -> hasStoppedOutput; ~ case OPENING -> false;
+          ReadyStandbys ~ SLOW_SWITCH ~ confirm a standby path by the hops of the primary one ~ southbound/rules/IngressState \
+            ~ leg.role().isStandby() ? standbyHops : hops ~ hops
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
             ~ Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1 ~ epochFloor + 1
           BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/read/ReplyLabel \
