@@ -70,12 +70,14 @@ public final class Convergence {
 
   /**
    * Returns whether a reservation has moved to less delay since the convergence, or to fewer hops
-   * at the same delay.
+   * at the same delay. The delay of a standby path counts too, and a missing one is the longest.
    */
   boolean hasShortenedDetour() {
     Comparator<Reservation> pathOrder =
         Comparator.comparingLong(Reservation::getDelayUs)
-            .thenComparingInt(Reservation::getPathCount);
+            .thenComparingInt(Reservation::getPathCount)
+            .thenComparingLong(each ->
+                each.getStandbyPathCount() == 0 ? Long.MAX_VALUE : each.getStandbyDelayUs());
     return listReservations().stream()
         .filter(later -> later.getState() != ReservationState.DOWN)
         .anyMatch(later ->
@@ -118,7 +120,10 @@ public final class Convergence {
   }
 
   private static boolean isExpectedProblem(String problem) {
-    return problem.contains("DOWN") || problem.startsWith(ABSENT_PORTS);
+    // The check of the reservations decides whether a path or a standby path may be missing.
+    return problem.contains("DOWN")
+        || problem.startsWith("reservations without the standby path")
+        || problem.startsWith(ABSENT_PORTS);
   }
 
   /**
