@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -370,6 +371,28 @@ class InstallationTest {
     source.rules.clear();
     fixture.events.runFor(10_000);
     awaitConvergence();
+  }
+
+  /** After each pause, the reply to the inspection of the meter directly precedes a tick. */
+  @Test
+  void auditDoesNotMistakeAnUnconfirmedRateChangeForADifference() {
+    int[] slots = IntStream.range(0, 600).map(_ -> fixture.reserve(null, 100, 0, 1)).toArray();
+    awaitConvergence();
+    PausableScheduler scheduler = fixture.getController(1).scheduler;
+    source.messageLoss =
+        message -> {
+          if (message instanceof ControllerMessage.ReadMeterStatistics) {
+            fixture.events.schedule(0, () -> scheduler.setPaused(true));
+          }
+          return false;
+        };
+    for (int slot : slots) {
+      fixture.resize(slot, 50);
+      fixture.events.runFor(25);
+      scheduler.setPaused(false);
+      fixture.events.runFor(5);
+    }
+    assertEquals(1, source.listingCount);
   }
 
   @Test

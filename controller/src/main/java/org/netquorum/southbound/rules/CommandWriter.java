@@ -103,7 +103,8 @@ public final class CommandWriter {
     return window.getSize() - inFlightCount;
   }
 
-  boolean hasOpenBatch() {
+  /** Returns whether commands were sent that no barrier follows yet. */
+  public boolean hasOpenBatch() {
     return !openBatch.isEmpty();
   }
 

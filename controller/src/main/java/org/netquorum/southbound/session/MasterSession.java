@@ -216,7 +216,10 @@ final class MasterSession {
     if (ruleMove != null) {
       commandCount += TABLE_READ_COMMAND_COUNT;
     } else if (audit != null && ruleAudit != null) {
-      audit.tick(elapsedTicks);
+      // A listing shows the commands of an open batch, whose barrier reply would follow it.
+      if (writer != null && !writer.hasOpenBatch()) {
+        audit.tick(elapsedTicks);
+      }
       ruleAudit.tick(elapsedTicks);
       foreignAudit.tick(elapsedTicks);
       commandCount += ruleAudit.isListing() ? TABLE_READ_COMMAND_COUNT : 0;
