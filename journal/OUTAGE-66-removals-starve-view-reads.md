@@ -1,4 +1,4 @@
-# OUTAGE-66: overlapping removals block view reads (open; a regression of the fix of WRONG-49)
+# OUTAGE-66: overlapping removals block view reads (fixed; a regression of the fix of WRONG-49)
 
 **Found by** an independent model tester of that fix.
 
@@ -18,3 +18,13 @@ The test is now `overlappingRemovalsDelayOnlyTheReadsThatWouldShowThem`.
 
 **What stays.** For an affected scope, such as the whole network, each wait of 0.7 s under an unmet pin leaves two inventories: one above the age bound, and one that shows a pending removal. Neither may be returned.
 Only pacing the removals themselves would end it.
+
+## Fixed by pacing the removals
+
+An origin proposes the removal of a switch only once the previous one has been complete for as long as it was pending, or for 150 ms. The base revision already puts removals in one order,
+so each origin has applied the previous one. The reads that waited for it are answered in the pause. Under an unmet pin, removals now take 0.85 s each in all, not per caller.
+The retry queue of admission holds a conflicted origin's turn for 2 s, which covers the wait.
+
+A pause only for a removal that finds another one pending would not do: a caller's reply arrives exactly when its removal ends, so its next one would never pause.
+
+**Test.** `WriteScenariosTest.removalOfASwitchStartsOnlyAPauseAfterThePreviousOneIsRevealed`.

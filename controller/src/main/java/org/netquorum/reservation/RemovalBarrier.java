@@ -22,6 +22,8 @@ public final class RemovalBarrier {
   /** {@code completion} completes when the entry at {@code index} is no longer pending. */
   private record Removal(long index, CompletableFuture<Boolean> completion) {}
 
+  private static final long MAX_PAUSE_NANOS = 150 * Timing.MILLISECOND;
+
   private final Scheduler stateThread;
   private final ReservationTable table;
   private final HeldReplies ownershipWaits;
@@ -32,12 +34,15 @@ public final class RemovalBarrier {
 
   private volatile Removal lastRemoval = new Removal(0, CompletableFuture.completedFuture(true));
 
+  private CompletableFuture<Long> pauseEndNanos;
+
   /** Written after {@link #lastRemoval}. */
   private volatile Inventory lastInventory = Inventory.EMPTY;
 
   private RemovalBarrier(Scheduler stateThread, ReplicatedLog log, ReservationTable table) {
     this.stateThread = stateThread;
     this.table = table;
+    pauseEndNanos = CompletableFuture.completedFuture(stateThread.getNanos());
     ownershipWaits = new HeldReplies(log, StateClass.OWNERSHIP);
     reservationWaits = new HeldReplies(log, StateClass.RESERVATION);
   }
@@ -72,6 +77,22 @@ public final class RemovalBarrier {
     }
   }
 
+  /**
+   * Runs {@code action} once the last removal has been complete for as long as it was pending, or
+   * for {@code MAX_PAUSE_NANOS}. A further removal waits for that, so that the view reads that
+   * awaited one removal are answered before the next.
+   */
+  void runAfterPause(Runnable action) {
+    pollCompletion(lastRemoval);
+    pauseEndNanos.thenAccept(endNanos -> {
+      if (endNanos - stateThread.getNanos() > 0) {
+        stateThread.schedule(endNanos - stateThread.getNanos(), action);
+      } else {
+        stateThread.execute(action);
+      }
+    });
+  }
+
   /** Returns {@code index}, or the index before the first pending removal if that is lower. */
   public long limitIndex(long index) {
     for (Removal removal : recentRemovals) {
@@ -100,6 +121,7 @@ public final class RemovalBarrier {
     if (hasNewRemoval(lastInventory, inventory)) {
       var removal = new Removal(inventory.getLogIndex(), new CompletableFuture<>());
       lastRemoval = removal;
+      pauseEndNanos = computePauseEnd(removal);
       recentRemovals.add(removal);
       stateThread.schedule(
           Timing.LEASE_TICKS * Timing.TICK_NANOS,
@@ -109,6 +131,16 @@ public final class RemovalBarrier {
           });
     }
     lastInventory = inventory;
+  }
+
+  private CompletableFuture<Long> computePauseEnd(Removal removal) {
+    long startNanos = stateThread.getNanos();
+    return removal
+        .completion()
+        .thenApply(_ -> {
+          long nowNanos = stateThread.getNanos();
+          return nowNanos + Math.min(nowNanos - startNanos, MAX_PAUSE_NANOS);
+        });
   }
 
   private static boolean hasNewRemoval(Inventory previous, Inventory inventory) {

@@ -174,4 +174,9 @@ public final class ReservationLog {
   public void runWhenVisibleInBothClasses(long index, CompletableFuture<?> reply, Runnable action) {
     removals.runAfterRemovals(() -> runWhenVisible(index, reply, action));
   }
+
+  /** See {@link RemovalBarrier#runAfterPause}. */
+  public void runAfterRemovalPause(Runnable action) {
+    removals.runAfterPause(action);
+  }
 }

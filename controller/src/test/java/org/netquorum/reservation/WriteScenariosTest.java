@@ -172,6 +172,23 @@ class WriteScenariosTest {
   }
 
   @Test
+  void removalOfASwitchStartsOnlyAPauseAfterThePreviousOneIsRevealed() {
+    cluster.ownershipVisibleLimit = cluster.getState().getLastIndex();
+    var first = cluster.removeSwitch("b");
+    cluster.advanceMillis(100);
+    assertTrue(first.cancel(false));
+    var second = cluster.removeSwitch("c");
+
+    // The first is revealed after 700 ms, when the read leases have expired.
+    cluster.advanceMillis(700);
+    assertTrue(cluster.getState().getInventory().findSwitch("c") >= 0);
+    cluster.advanceMillis(100);
+    assertEquals(-1, cluster.getState().getInventory().findSwitch("c"));
+    cluster.ownershipVisibleLimit = Long.MAX_VALUE;
+    cluster.await(second);
+  }
+
+  @Test
   void removalThatABootReplaysIsRevealedOnlyAfterTheReadLeasesHaveExpired() throws IOException {
     cluster.ownershipVisibleLimit = cluster.getState().getLastIndex();
     var _ = cluster.removeSwitch("b");

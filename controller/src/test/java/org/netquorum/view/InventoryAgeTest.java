@@ -82,7 +82,7 @@ class InventoryAgeTest {
     assertRefused(Reason.NOT_FOUND, () -> cluster.awaitResult(load));
   }
 
-  /** The waits of the affected scopes are the known issue OUTAGE-66. */
+  /** Removals overlap on a controller that applies them late. */
   @Test
   void overlappingRemovalsDelayOnlyTheReadsThatWouldShowThem() {
     cluster.removalCompletion = new CompletableFuture<>();

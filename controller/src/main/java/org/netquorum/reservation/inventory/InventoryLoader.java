@@ -419,7 +419,18 @@ public final class InventoryLoader implements DecisionListener {
     load.isFenceOnly = change.getFenceOnly();
     load.removedLinks = change.getRemovedLinksList();
     load.data = change.toBuilder().addAllWrittenKeys(load.writtenKeys).build().toByteString();
-    proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
+    Runnable propose =
+        () -> proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
+    if (change.getRemovedSwitchesCount() == 0) {
+      propose.run();
+    } else {
+      // This controller has applied every removal in the base, and a later one causes a conflict.
+      log.runAfterRemovalPause(() -> {
+        if (!load.reply.isDone()) {
+          propose.run();
+        }
+      });
+    }
   }
 
   private void proposeChunk(Load load, long uploadId, int sequence, int offset) {
