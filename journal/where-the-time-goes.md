@@ -88,3 +88,7 @@ The rest of the time the threads wait: until 120 ms for the report of the failur
 - `check` passed on 920,000 calls, but the final audit gave up: paths were still returning to better routes. Its timeout of 60 s was below the two minutes that a return may take, and is now 240 s.
 - 4,628 of 51,718 paths counted as "repaired first". The controllers moved 51,117, and the stage logs show a detection for only 47,000, so `bench` probably counted paths that the storm had already moved off the second spine. That is not confirmed.
 - **The national size did not start.** After 520 s the switches were not all reconciled, and the timeout that ended the run also lost its logs. By the figures above, echoes and tunnels alone would fill the emulators' hosts.
+
+## The second question
+
+Does the national size start with twice the emulator hosts, and without the starved machines? And how long does a switchover take across the real delays?
