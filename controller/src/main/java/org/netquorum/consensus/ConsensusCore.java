@@ -3,6 +3,7 @@ package org.netquorum.consensus;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.configuration.Administration;
 import org.netquorum.consensus.configuration.Configuration;
@@ -13,6 +14,7 @@ import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.read.QuorumReader;
+import org.netquorum.consensus.read.ReadCoverage;
 import org.netquorum.consensus.replication.ForkResolver;
 import org.netquorum.consensus.snapshot.SnapshotManager;
 import org.netquorum.consensus.snapshot.SnapshotReceiver;
@@ -118,8 +120,8 @@ final class ConsensusCore {
     roles.getRouter().routeCommand(command);
   }
 
-  void read(int stateClass, long key, ReplicatedLog.ReadCallback callback) {
-    reader.read(stateClass, key, callback);
+  void read(int stateClass, long key, ReadCoverage required, Consumer<ReadCoverage> callback) {
+    reader.read(stateClass, key, required, callback);
   }
 
   /** Runs {@code task} on the state thread, after that has received the current view. */

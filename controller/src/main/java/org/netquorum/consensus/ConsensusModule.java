@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.configuration.AdministrationFacade;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.read.ReadCoverage;
 import org.netquorum.consensus.replication.ProposalQueue;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.DrainRecord;
@@ -229,18 +232,38 @@ public final class ConsensusModule implements ReplicatedLog {
   }
 
   @Override
-  public void read(StateClass stateClass, long key, ReadCallback callback) {
+  public void read(
+      StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
     int ordinal = StrongClasses.getOrdinal(stateClass);
-    ReadCallback completion =
-        confirmed ->
+    startRead(
+        ordinal,
+        key,
+        ReadCoverage.VISIBLE,
+        first -> {
+          if (first == ReadCoverage.VISIBLE && needsCommitted.getAsBoolean()) {
+            startRead(
+                ordinal,
+                key,
+                ReadCoverage.COMMITTED,
+                second -> callback.onComplete(second != ReadCoverage.NONE));
+          } else {
+            callback.onComplete(first != ReadCoverage.NONE);
+          }
+        });
+  }
+
+  private void startRead(
+      int ordinal, long key, ReadCoverage required, Consumer<ReadCoverage> callback) {
+    Consumer<ReadCoverage> completion =
+        coverage ->
             stateMailbox.execute(() -> {
               pendingReadCount.decrementAndGet();
-              callback.onComplete(confirmed);
+              callback.accept(coverage);
             });
     if (pendingReadCount.incrementAndGet() > MAX_PENDING_READS) {
-      completion.onComplete(false);
+      completion.accept(ReadCoverage.NONE);
     } else {
-      consensusMailbox.execute(() -> core.read(ordinal, key, completion));
+      consensusMailbox.execute(() -> core.read(ordinal, key, required, completion));
     }
   }
 

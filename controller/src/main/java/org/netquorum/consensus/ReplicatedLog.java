@@ -2,6 +2,7 @@ package org.netquorum.consensus;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 
@@ -86,7 +87,16 @@ public interface ReplicatedLog {
    * the index that it read is visible. Callable from any thread; the callback runs on the state
    * thread.
    */
-  void read(StateClass stateClass, long key, ReadCallback callback);
+  default void read(StateClass stateClass, long key, ReadCallback callback) {
+    read(stateClass, key, () -> false, callback);
+  }
+
+  /**
+   * As {@link #read(StateClass, long, ReadCallback)}. If {@code needsCommitted} holds for the state
+   * that results, the state also includes every change of {@code key} that was committed before
+   * this call. With an R below a majority, that takes a second round.
+   */
+  void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback);
 
   /**
    * Runs {@code action} once {@code index} is visible, immediately if it is; there is no timeout.
@@ -95,7 +105,7 @@ public interface ReplicatedLog {
 
   void addListener(Listener listener);
 
-  /** Receives the result of {@link #read} exactly once, within 2 seconds. */
+  /** Receives the result of {@link #read} exactly once, within 2 seconds per round. */
   interface ReadCallback {
     /** {@code confirmed} is false if no read quorum answered in time. */
     void onComplete(boolean confirmed);

@@ -17,6 +17,11 @@ public interface ReservationTable {
     return false;
   }
 
+  /** Returns false only if the ingress of every record has confirmed its revision. */
+  default boolean hasUnconfirmedRecords() {
+    return true;
+  }
+
   /** Decodes the record, so two calls return distinct objects and arrays. */
   @Nullable ReservationRecord getRecord(int slot);
 

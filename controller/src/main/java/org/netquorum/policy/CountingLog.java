@@ -2,6 +2,7 @@ package org.netquorum.policy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
@@ -38,9 +39,9 @@ public final class CountingLog implements ReplicatedLog {
   }
 
   @Override
-  public void read(StateClass stateClass, long key, ReadCallback callback) {
+  public void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
     readCounts[stateClass.ordinal()]++;
-    log.read(stateClass, key, callback);
+    log.read(stateClass, key, needsCommitted, callback);
   }
 
   @Override

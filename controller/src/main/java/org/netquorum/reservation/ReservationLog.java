@@ -3,14 +3,18 @@ package org.netquorum.reservation;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.HeldReplies;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.admission.ProposalChannel;
+import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.runtime.ProposalTracker;
@@ -32,6 +36,7 @@ public final class ReservationLog {
   private record PendingRead(CompletableFuture<?> reply, long deadlineNanos) {}
 
   private final ReplicatedLog log;
+  private final ReservationStateMachine state;
   private final ProposalChannel proposals;
   private final ProposalTracker tracker;
   private final Scheduler scheduler;
@@ -45,6 +50,7 @@ public final class ReservationLog {
 
   ReservationLog(
       ReplicatedLog log,
+      ReservationStateMachine state,
       RemovalBarrier removals,
       ProposalChannel proposals,
       Scheduler scheduler,
@@ -52,6 +58,7 @@ public final class ReservationLog {
     this.smallestHeap = smallestHeap;
     this.proposals = proposals;
     this.log = log;
+    this.state = state;
     heldReplies = new HeldReplies(log, StateClass.RESERVATION);
     this.removals = removals;
     this.scheduler = scheduler;
@@ -127,11 +134,27 @@ public final class ReservationLog {
     return id;
   }
 
+  /** Runs {@code action} once the whole local state is linearizable, or fails {@code reply}. */
+  public void readState(CompletableFuture<?> reply, Runnable action) {
+    read(ReplicatedLog.ALL_KEYS, state::hasUnconfirmedRecords, reply, action);
+  }
+
+  /** As {@link #readState}, for the record of {@code id}. */
+  public void readRecord(String id, CompletableFuture<?> reply, Runnable action) {
+    read(ReservationKeys.hashId(id), () -> isUnconfirmed(id), reply, action);
+  }
+
+  private boolean isUnconfirmed(String id) {
+    EncodedRecord record = state.viewRecord(state.getState().findSlot(id));
+    return record != null && !record.isConfirmed();
+  }
+
   /**
-   * Runs {@code action} once the local state is linearizable for {@code key}, or fails {@code
-   * reply}.
+   * A write is answered as soon as its confirmation is committed. So a read that finds a record
+   * unconfirmed must cover the committed entries, not only the visible ones.
    */
-  public void read(long key, CompletableFuture<?> reply, Runnable action) {
+  private void read(
+      long key, BooleanSupplier isUnconfirmed, CompletableFuture<?> reply, Runnable action) {
     if (isOverloaded()) {
       reply.completeExceptionally(createOverloadError());
       return;
@@ -141,6 +164,7 @@ public final class ReservationLog {
     log.read(
         StateClass.RESERVATION,
         key,
+        isUnconfirmed,
         confirmed -> {
           heldReplyCount--;
           if (confirmed) {

@@ -107,7 +107,7 @@ public final class ReservationManager {
       RandomGenerator random) {
     var removals = RemovalBarrier.trackRemovals(scheduler, replicatedLog, state);
     ReservationLog log =
-        new ReservationLog(replicatedLog, removals, proposals, scheduler, smallestHeap);
+        new ReservationLog(replicatedLog, state, removals, proposals, scheduler, smallestHeap);
     this.scheduler = scheduler;
     searches =
         new WorkScheduler<>(

@@ -219,7 +219,7 @@ final class ScriptedCluster {
     }
 
     @Override
-    public void read(StateClass stateClass, long key, ReadCallback callback) {
+    public void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
       readCount++;
       scheduler.execute(() -> callback.onComplete(ready));
     }

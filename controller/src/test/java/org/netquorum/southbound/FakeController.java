@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -282,7 +283,7 @@ public final class FakeController
   }
 
   @Override
-  public void read(StateClass stateClass, long key, ReadCallback callback) {
+  public void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
     boolean skipped =
         fixture.bug == SeededBug.SKIP_OWNERSHIP_READ && stateClass == StateClass.OWNERSHIP;
     scheduler.schedule(

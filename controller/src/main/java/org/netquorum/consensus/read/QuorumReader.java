@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.ReplicatedLog;
@@ -41,12 +42,39 @@ public final class QuorumReader {
   /** A spare that is this much further away than the last of the R nearest would never be first. */
   private static final long SPARE_MARGIN_NANOS = 3 * Timing.MILLISECOND;
 
-  private record WaitingRead(ReadRound.Read read, int stateClass, Map<Long, Long> indexByTerm) {}
+  private record WaitingRead(ReadRound.Read read, int stateClass, ReadCoverage coverage, Map<Long, Long> indexByTerm) {}
+
+  /** The reads of one class and coverage that wait for their round. */
+  private final class ReadQueue {
+    final int stateClass;
+    final ReadCoverage required;
+    final Pacer pacer;
+    List<ReadRound.Read> reads = new ArrayList<>();
+
+    ReadQueue(int stateClass, ReadCoverage required) {
+      this.stateClass = stateClass;
+      this.required = required;
+      pacer = new Pacer(replica.scheduler(), this::getIntervalNanos, () -> startRound(this));
+    }
+
+    /** A read without a lease asks a majority. */
+    int getLeasedWriteQuorum(Configuration configuration) {
+      return required == ReadCoverage.COMMITTED
+          ? 0
+          : replica.lease().getWriteQuorum(stateClass, configuration);
+    }
+
+    private long getIntervalNanos() {
+      Configuration configuration = replica.getDeliveredConfiguration();
+      int readQuorum =
+          ReadRound.getReadQuorum(configuration, stateClass, getLeasedWriteQuorum(configuration));
+      return (readQuorum - 1) * INTERVAL_PER_REPLICA_NANOS;
+    }
+  }
 
   private final Replica replica;
   private final Supplier<BitSet> confirmedIds;
-  private final List<List<ReadRound.Read>> queuedReads = new ArrayList<>();
-  private final List<Pacer> pacers = new ArrayList<>();
+  private final List<ReadQueue> queues = new ArrayList<>();
   private final Map<Long, ReadRound> roundsByNonce = new LinkedHashMap<>();
   private final List<WaitingRead> waitingReads = new ArrayList<>();
 
@@ -54,20 +82,21 @@ public final class QuorumReader {
     this.replica = replica;
     this.confirmedIds = confirmedIds;
     for (StateClass stateClass : StrongClasses.ALL) {
-      int ordinal = stateClass.ordinal();
-      queuedReads.add(new ArrayList<>());
-      pacers.add(
-          new Pacer(
-              replica.scheduler(), () -> getIntervalNanos(ordinal), () -> startRound(ordinal)));
+      queues.add(new ReadQueue(stateClass.ordinal(), ReadCoverage.VISIBLE));
+      queues.add(new ReadQueue(stateClass.ordinal(), ReadCoverage.COMMITTED));
     }
   }
 
-  public void read(int stateClass, long key, ReplicatedLog.ReadCallback callback) {
+  /** Passes {@code NONE}, or at least the coverage {@code required}, to {@code callback}. */
+  public void read(
+      int stateClass, long key, ReadCoverage required, Consumer<ReadCoverage> callback) {
+    ReadQueue queue = getQueue(stateClass, required);
+    queue.reads.add(new ReadRound.Read(key, replica.getNanos() + TIMEOUT_NANOS, callback));
+    queue.pacer.requestRun();
+  }
 
-    queuedReads
-        .get(stateClass)
-        .add(new ReadRound.Read(key, replica.getNanos() + TIMEOUT_NANOS, callback));
-    pacers.get(stateClass).requestRun();
+  private ReadQueue getQueue(int stateClass, ReadCoverage required) {
+    return queues.get(2 * stateClass + (required == ReadCoverage.COMMITTED ? 1 : 0));
   }
 
   /** Returns this replica's answer. The lease is checked after the state has been read. */
@@ -116,31 +145,26 @@ public final class QuorumReader {
     for (WaitingRead waiting : candidates) {
       boolean satisfied = isSatisfied(waiting);
       if (satisfied || nowNanos >= waiting.read().deadlineNanos()) {
-        finishRead(waiting.read(), satisfied);
+        waiting.read().callback().accept(satisfied ? waiting.coverage() : ReadCoverage.NONE);
       } else {
         waitingReads.add(waiting);
       }
     }
   }
 
-  private long getIntervalNanos(int stateClass) {
-    Configuration configuration = replica.getDeliveredConfiguration();
-    int leased = replica.lease().getWriteQuorum(stateClass, configuration);
-    int readQuorum = ReadRound.getReadQuorum(configuration, stateClass, leased);
-    return (readQuorum - 1) * INTERVAL_PER_REPLICA_NANOS;
-  }
-
-  private void startRound(int stateClass) {
-    List<ReadRound.Read> reads = queuedReads.set(stateClass, new ArrayList<>());
+  private void startRound(ReadQueue queue) {
+    List<ReadRound.Read> reads = queue.reads;
+    queue.reads = new ArrayList<>();
     Configuration configuration = replica.getDeliveredConfiguration();
     ReadRound round =
         new ReadRound(
             replica.random().nextLong(),
-            stateClass,
+            queue.stateClass,
+            queue.required,
             reads,
             configuration,
             replica.commitTracker().getDeliveredIndex(),
-            replica.lease().getWriteQuorum(stateClass, configuration));
+            queue.getLeasedWriteQuorum(configuration));
     roundsByNonce.put(round.request.getNonce(), round);
     PeerHealth health = replica.health();
     BitSet confirmed = confirmedIds.get();
@@ -189,12 +213,13 @@ public final class QuorumReader {
             && !applied.voters().hasCount(replica.health()::isAlive, QuorumRules::getMajority);
     if (expired || cutOff) {
       roundsByNonce.remove(nonce);
-      round.reads.forEach(read -> finishRead(read, false));
+      round.reads.forEach(read -> read.callback().accept(ReadCoverage.NONE));
     } else if (applied.stored().getMembershipIndex()
         != round.configuration.stored().getMembershipIndex()) {
       roundsByNonce.remove(nonce);
-      queuedReads.get(round.request.getStateClass()).addAll(0, round.reads);
-      pacers.get(round.request.getStateClass()).requestRun();
+      ReadQueue queue = getQueue(round.request.getStateClass(), round.required);
+      queue.reads.addAll(0, round.reads);
+      queue.pacer.requestRun();
     } else {
       widenRound(round);
       scheduleRetry(round, RETRY_NANOS);
@@ -225,12 +250,13 @@ public final class QuorumReader {
     }
     roundsByNonce.remove(round.request.getNonce());
     long visibleIndex = replica.commitTracker().getVisibleIndex(stateClass);
+    ReadCoverage coverage = round.getCoverage();
     for (int position = 0; position < round.reads.size(); position++) {
       ReadRound.Read read = round.reads.get(position);
       var waiting =
-          new WaitingRead(read, stateClass, round.getAwaitedEntries(position, visibleIndex));
+          new WaitingRead(read, stateClass, coverage, round.getAwaitedEntries(position, visibleIndex));
       if (isSatisfied(waiting)) {
-        finishRead(read, true);
+        read.callback().accept(coverage);
       } else {
         waitingReads.add(waiting);
       }
@@ -248,10 +274,5 @@ public final class QuorumReader {
       }
     }
     return replica.confirmation().isConfirmed();
-  }
-
-  private void finishRead(ReadRound.Read read, boolean confirmed) {
-
-    read.callback().onComplete(confirmed);
   }
 }

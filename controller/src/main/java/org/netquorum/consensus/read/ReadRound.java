@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.netquorum.consensus.ReplicatedLog;
+import java.util.function.Consumer;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.configuration.IncarnationTable;
 import org.netquorum.consensus.wire.Incarnation;
@@ -18,7 +18,7 @@ import org.netquorum.quorum.VoterSet;
 /** The reads of one class that share one request to the replicas, and the replies so far. */
 final class ReadRound {
   /** One caller's read. */
-  record Read(long key, long deadlineNanos, ReplicatedLog.ReadCallback callback) {}
+  record Read(long key, long deadlineNanos, Consumer<ReadCoverage> callback) {}
 
   final List<Read> reads;
   final ReadRequest request;
@@ -26,7 +26,10 @@ final class ReadRound {
   /** The reader's applied configuration when the round began. */
   final Configuration configuration;
 
-  /** The reader's lease when the round began, or 0. */
+  /** The least coverage that the reads accept. */
+  final ReadCoverage required;
+
+  /** The reader's lease when the round began, or 0 if it has none or needs a majority. */
   final int leasedWriteQuorum;
 
   /** Whether every voter has been asked. */
@@ -41,10 +44,12 @@ final class ReadRound {
   ReadRound(
       long nonce,
       int stateClass,
+      ReadCoverage required,
       List<Read> reads,
       Configuration configuration,
       long appliedIndex,
       int leasedWriteQuorum) {
+    this.required = required;
     this.reads = reads;
     this.configuration = configuration;
     this.leasedWriteQuorum = leasedWriteQuorum;
@@ -105,6 +110,15 @@ final class ReadRound {
       return true;
     }
     return widened && voters.hasCount(this::hasReply, QuorumRules::getMajority);
+  }
+
+  /** Returns what a complete round covers. */
+  ReadCoverage getCoverage() {
+    int majority = QuorumRules.getMajority(configuration.getMemberCount());
+    boolean intersectsMajority =
+        (!configuration.isJoint() && getReadQuorum() + majority > configuration.getMemberCount())
+            || configuration.voters().hasCount(this::hasReply, QuorumRules::getMajority);
+    return intersectsMajority ? ReadCoverage.COMMITTED : ReadCoverage.VISIBLE;
   }
 
   /**

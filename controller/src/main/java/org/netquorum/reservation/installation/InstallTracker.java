@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -17,8 +18,8 @@ import org.netquorum.runtime.Scheduler;
 
 /**
  * Decides what the reply to an applied write says, and when. A reply states only what the log
- * holds, so a write that waits for its installation is answered by the logged confirmation. State
- * thread only.
+ * holds, so a write that waits for its installation is answered by the logged confirmation, which
+ * need only be committed (journal/acting-on-the-commit.md). State thread only.
  */
 public final class InstallTracker implements ReservationTable.Listener {
   /** Receives the content of a reply. */
@@ -94,15 +95,20 @@ public final class InstallTracker implements ReservationTable.Listener {
   @Override
   public void onRecordChanged(RecordChange change) {
     int slot = change.getSlot();
-    if (change.getBefore() != null && waitersBySlot.containsKey(slot)) {
+    EncodedRecord before = change.getBefore();
+    if (before != null && waitersBySlot.containsKey(slot)) {
       ReservationRecord after = change.decodeAfter();
-      removeWaiters(slot, waiter -> updateWaiter(waiter, after));
+      // A read that misses a confirmation finds the record unconfirmed, and asks a majority.
+      boolean isConfirmation =
+          !before.isConfirmed() && (after == null || after.revision() == before.getRevision());
+      long index = isConfirmation ? 0 : state.getLastIndex();
+      removeWaiters(slot, waiter -> updateWaiter(waiter, after, index));
     }
   }
 
   /** Returns whether the change completed the waiter. */
-  private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after) {
-    waiter.dependencyIndex = Math.max(waiter.dependencyIndex, state.getLastIndex());
+  private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after, long index) {
+    waiter.dependencyIndex = Math.max(waiter.dependencyIndex, index);
     if (waiter.record.phase() == Phase.RELEASED) {
       // The confirmation of a release removes the record, as does the removal of its source.
       return after == null

@@ -263,9 +263,7 @@ public final class InventoryLoader implements DecisionListener {
   /** Reads the drains, linearizably. */
   public CompletableFuture<ListDrainsResponse> listDrains() {
     CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        reply,
+    log.readState(reply,
         () -> {
           DrainProgress progress = new DrainProgress(state);
           log.runWhenVisibleInBothClasses(
@@ -315,7 +313,7 @@ public final class InventoryLoader implements DecisionListener {
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
     // The change must not be refused for a booking that an earlier reply reported as freed.
-    log.read(ReplicatedLog.ALL_KEYS, base, () -> base.complete(state.getInventory()));
+    log.readState(base, () -> base.complete(state.getInventory()));
     base.thenApplyAsync(
             inventory -> {
               load.requestKey = load.fence.isFromCaller() ? load.hashRequest.getAsLong() : 0;

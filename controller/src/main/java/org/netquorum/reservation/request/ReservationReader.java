@@ -55,20 +55,17 @@ public final class ReservationReader {
 
   /** {@code id} is a stored id. A reservation outside {@code grant} counts as absent. */
   public void getReservation(String id, Grant grant, CompletableFuture<ReservationView> reply) {
-    readRecords(ReservationKeys.hashId(id), reply, () -> sendRecord(id, grant, reply));
+    log.readRecord(id, reply, requireClosedNotices(reply, () -> sendRecord(id, grant, reply)));
   }
 
-  private void readRecords(long key, CompletableFuture<?> reply, Runnable action) {
-    log.read(
-        key,
-        reply,
-        () -> {
-          if (state.mayHaveOpenNotices()) {
-            reply.completeExceptionally(ReservationLog.createNoQuorumError());
-          } else {
-            action.run();
-          }
-        });
+  private Runnable requireClosedNotices(CompletableFuture<?> reply, Runnable action) {
+    return () -> {
+      if (state.mayHaveOpenNotices()) {
+        reply.completeExceptionally(ReservationLog.createNoQuorumError());
+      } else {
+        action.run();
+      }
+    };
   }
 
   private void sendRecord(String id, Grant grant, CompletableFuture<ReservationView> reply) {
@@ -97,10 +94,7 @@ public final class ReservationReader {
    */
   public void listReservations(
       ReservationFilter filter, int firstSlot, int pageSize, CompletableFuture<Page> reply) {
-    readRecords(
-        ReplicatedLog.ALL_KEYS,
-        reply,
-        () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply));
+    log.readState(reply, requireClosedNotices(reply, () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply)));
   }
 
   /** Returns the JSON size at which a page ends, even with fewer than {@code pageSize} elements. */
@@ -160,9 +154,7 @@ public final class ReservationReader {
 
   /** Like {@link #readBookings}. */
   public <T> void readState(Function<ReplicaState, T> query, CompletableFuture<T> reply) {
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        reply,
+    log.readState(reply,
         () -> sendResult(() -> query.apply(state.getState()), reply));
   }
 

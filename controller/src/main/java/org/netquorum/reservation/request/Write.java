@@ -222,9 +222,7 @@ final class Write implements ProposalTracker.Proposer {
         failWrite(error);
       }
     });
-    log.read(
-        ReplicatedLog.ALL_KEYS,
-        read,
+    log.readState(read,
         () -> {
           read.complete(true);
           endWait();

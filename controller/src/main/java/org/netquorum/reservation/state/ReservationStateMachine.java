@@ -307,6 +307,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
     return state.store.size;
   }
 
+  @Override
+  public boolean hasUnconfirmedRecords() {
+    return getCounts().unconfirmed() > 0;
+  }
+
   public ReservationCounts getCounts() {
     return state.store.getCounts();
   }

@@ -100,6 +100,11 @@ public abstract class ChangeFeed<T, M> {
   /** Returns the position in the full state of the element that {@code change} replaces. */
   abstract int getElementIndex(T change);
 
+  /** Returns whether a reply may have shown a change of this state that is not visible yet. */
+  boolean needsCommittedEntries() {
+    return false;
+  }
+
   /** No stream starts while this is false. */
   boolean isStateReadable() {
     return true;
@@ -355,6 +360,7 @@ public abstract class ChangeFeed<T, M> {
     log.read(
         stateClass,
         ReplicatedLog.ALL_KEYS,
+        this::needsCommittedEntries,
         confirmed -> {
           if (confirmed && isStateReadable()) {
             action.run();

@@ -135,6 +135,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   @Override
+  boolean needsCommittedEntries() {
+    return table.hasUnconfirmedRecords();
+  }
+
+  @Override
   boolean isStateReadable() {
     return !table.mayHaveOpenNotices();
   }
