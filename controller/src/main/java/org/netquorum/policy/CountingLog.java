@@ -39,7 +39,8 @@ public final class CountingLog implements ReplicatedLog {
   }
 
   @Override
-  public void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
+  public void read(
+      StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
     readCounts[stateClass.ordinal()]++;
     log.read(stateClass, key, needsCommitted, callback);
   }

@@ -32,15 +32,14 @@ final class StrongRule {
   private static final int FAILURE_SLACK = 2;
 
   /**
-   * How much more the latency of a write counts than that of a read. A write waits for W twice:
-   * before switches act on it, and before its result can be read. Each wait counts double, since
-   * changing the network is the cluster's main job.
+   * How much more the latency of a write counts than that of a read. Changing the network is the
+   * cluster's main job, and the predicted round trips omit the tail of the slowest replicas.
    */
   private static final double WRITE_WEIGHT = 4;
 
   /**
    * The read latency that a raise must save per second to pay for its risk, with one live
-   * controller beyond W. If more fail together, failovers and restorations wait until their leases
+   * controller beyond W. If more fail together, failovers and replies wait until their leases
    * expire. The cost is divided by the number of controllers beyond W
    * (journal/write-quorum-cost.md).
    */

@@ -33,7 +33,6 @@ import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
-import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.discovery.LinkDiscovery;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.probe.LinkProbes;
@@ -110,7 +109,6 @@ public final class Southbound {
             handoffTable,
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new HopConfirmationTracker(switchScheduler, hopExchange, owners),
-            new VisibilityTracker(),
             hopExchange,
             flowCacheLag,
             (slot, role, revision) ->

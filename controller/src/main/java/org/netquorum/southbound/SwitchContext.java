@@ -18,7 +18,6 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
-import org.netquorum.southbound.confirmation.VisibilityTracker;
 import org.netquorum.southbound.probe.LinkProbes;
 import org.netquorum.southbound.rules.LostRuleReporter;
 import org.netquorum.southbound.rules.SurplusRuleLimiter;
@@ -37,7 +36,6 @@ public record SwitchContext(
     HandoffTable handoffTable,
     FencingReads fencingReads,
     HopConfirmationTracker hopConfirmations,
-    VisibilityTracker visibility,
     HopExchange hopExchange,
     Supplier<FlowCacheLag> clusterFlowCacheLag,
     InstallListener installListener,

@@ -3,11 +3,13 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.model.Grant;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 
@@ -32,6 +34,40 @@ class ReadVisibilityTest {
     cluster.visibleLimit = Long.MAX_VALUE;
     assertEquals(100, cluster.await(read).record().bandwidthMbps());
     assertEquals(1, cluster.await(listing).reservations().size());
+  }
+
+  @Test
+  void replyWaitsForTheVisibilityOfItsDecisionButNotOfItsConfirmation() {
+    cluster.visibleLimit = cluster.getState().getLastIndex();
+    var reply = cluster.reserve(1, "r", "a", "b", 100);
+    cluster.advanceMillis(1000);
+    ReservationRecord record = cluster.getState().findRecord("r");
+    assertTrue(record.isConfirmed());
+    assertFalse(reply.isDone(), "the reply did not wait");
+
+    cluster.visibleLimit = record.modifiedIndex() - 1;
+    assertTrue(cluster.await(reply).orElseThrow().installed());
+  }
+
+  @Test
+  void onlyReadsThatFindAnUnconfirmedRecordCoverTheCommittedEntries() {
+    cluster.await(cluster.reserve(1, "installed", "a", "b", 100));
+    assertEquals(0, countCommittedReads("installed"));
+    cluster.confirmsIngress = false;
+    cluster.reserve(2, "r", "a", "b", 100);
+    cluster.advanceMillis(100);
+    assertEquals(1, countCommittedReads("installed"), "the listing missed committed entries");
+    assertEquals(2, countCommittedReads("r"), "the read missed committed entries");
+  }
+
+  /** Reads {@code id} and lists all records. */
+  private int countCommittedReads(String id) {
+    ScriptedCluster.Replica replica = cluster.replicas.getLast();
+    replica.committedReadCount = 0;
+    reader.getReservation(id, Grant.UNRESTRICTED, new CompletableFuture<>());
+    reader.listReservations(ReservationFilter.ALL, 0, 10, new CompletableFuture<>());
+    cluster.advanceMillis(100);
+    return replica.committedReadCount;
   }
 
   @Test

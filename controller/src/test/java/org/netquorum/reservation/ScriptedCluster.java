@@ -131,6 +131,7 @@ final class ScriptedCluster {
     boolean ready = true;
     boolean withholdsProposals;
     int readCount;
+    int committedReadCount;
     private LongConsumer shedListener = _ -> {};
 
     Replica(int id) {
@@ -219,9 +220,13 @@ final class ScriptedCluster {
     }
 
     @Override
-    public void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
+    public void read(
+        StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
       readCount++;
-      scheduler.execute(() -> callback.onComplete(ready));
+      scheduler.execute(() -> {
+        committedReadCount += needsCommitted.getAsBoolean() ? 1 : 0;
+        callback.onComplete(ready);
+      });
     }
 
     @Override

@@ -161,15 +161,24 @@ class UnconfirmedReleaseTest {
   }
 
   @Test
-  void replyWaitsUntilTheConfirmationIsVisible() {
+  void linkReadAfterAConfirmedReplyWaitsUntilTheConfirmationIsVisible() {
     var reply = startShrink(0);
     cluster.visibleLimit = cluster.getState().getLastIndex();
     cluster.confirmsIngress = true;
+    assertTrue(cluster.await(reply).orElseThrow().installed());
+    CompletableFuture<Boolean> isRetiring = new CompletableFuture<>();
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getReader()
+        .readBookings(
+            bookings -> bookings.getBookedMbps(0) > bookings.getReservedMbps(0), isRetiring);
     cluster.advanceMillis(TIMEOUT_MILLIS);
-    assertFalse(reply.isDone());
+    assertFalse(isRetiring.isDone());
 
     cluster.visibleLimit = Long.MAX_VALUE;
-    assertTrue(cluster.await(reply).orElseThrow().installed());
+    assertFalse(cluster.await(isRetiring));
   }
 
   @Test

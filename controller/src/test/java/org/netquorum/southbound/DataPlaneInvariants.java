@@ -39,9 +39,6 @@ public final class DataPlaneInvariants {
   /** By path revision: the restart counts of the switches when the path was appended. */
   private final Map<Long, int[]> restartCounts = new HashMap<>();
 
-  /** By the revision of a renewed path: the revision that created the path. */
-  private final Map<Long, Long> originalRevisions = new HashMap<>();
-
   /** By label, then by slot: the committed records with that label on a per-hop path. */
   private final Map<Integer, Map<Integer, ReservationRecord>> recordsByLabel = new HashMap<>();
 
@@ -184,11 +181,6 @@ public final class DataPlaneInvariants {
   /** An ingress may have used the path since {@code previousRevision}. */
   void onRenewed(long previousRevision, long revision) {
     restartCounts.put(revision, restartCounts.get(previousRevision));
-    originalRevisions.put(revision, getOriginalRevision(previousRevision));
-  }
-
-  private long getOriginalRevision(long pathRevision) {
-    return originalRevisions.getOrDefault(pathRevision, pathRevision);
   }
 
   private void recordRestartCounts(long pathRevision) {
@@ -264,15 +256,9 @@ public final class DataPlaneInvariants {
     ReservationRecord record = recordsByCookie.get(rule.createdRevision());
     List<PathVersion> paths = record == null ? List.of() : findPaths(record, rule);
     require(!paths.isEmpty(), "BookedIngress", rule);
-    long visibleSequence = DataPlaneFixture.toSequence(fixture.getVisibleIndex());
-    List<PathVersion> visiblePaths =
-        paths.stream()
-            .filter(path -> getOriginalRevision(path.revision()) <= visibleSequence)
-            .toList();
-    require(!visiblePaths.isEmpty(), "VisibleIngress", rule);
     long rateKbps = source.meterRates.get(rule.meterId());
     require(
-        visiblePaths.stream().anyMatch(path -> rateKbps <= path.bookedMbps() * 1000),
+        paths.stream().anyMatch(path -> rateKbps <= path.bookedMbps() * 1000),
         "BookedIngress",
         rule);
     checkDelivery(source, record, paths, rule, "IngressLast", rule);

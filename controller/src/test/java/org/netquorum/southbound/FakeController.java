@@ -11,10 +11,10 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -283,7 +283,8 @@ public final class FakeController
   }
 
   @Override
-  public void read(StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
+  public void read(
+      StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
     boolean skipped =
         fixture.bug == SeededBug.SKIP_OWNERSHIP_READ && stateClass == StateClass.OWNERSHIP;
     scheduler.schedule(

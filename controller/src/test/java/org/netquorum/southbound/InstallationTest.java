@@ -158,14 +158,12 @@ class InstallationTest {
   }
 
   @Test
-  void ingressWaitsUntilItsRevisionIsVisible() {
+  void ingressDoesNotWaitUntilItsRevisionIsVisible() {
     fixture.visibleLimit = fixture.getVisibleIndex();
     fixture.reserve(null, 100, 0, 1);
-    fixture.events.runFor(1000);
-    assertEquals(0, source.rules.size());
-    assertEquals(1, fixture.getSwitch(1).rules.size());
-    fixture.visibleLimit = Long.MAX_VALUE;
     awaitConvergence();
+    assertEquals(1, source.rules.size());
+    assertEquals(1, fixture.getSwitch(1).rules.size());
   }
 
   @Test

@@ -55,13 +55,10 @@ class OverlappingMatchesTest {
     fixture.deactivate(narrow, Phase.DOWN);
     awaitConvergence();
 
-    fixture.visibleLimit = fixture.getVisibleIndex();
     fixture.deactivate(narrow, Phase.RELEASED);
-    fixture.events.runFor(500);
     source.commandListener =
         () ->
             assertTrue(fixture.records.containsKey(narrow), "retired before its rule was deleted");
-    fixture.visibleLimit = Long.MAX_VALUE;
     awaitConvergence();
     assertHandledBy(wide, 7);
   }

@@ -72,7 +72,7 @@ class RandomFaultSimulationTest {
   @CsvSource({
     "INGRESS_FIRST, IngressLast",
     "SKIP_OWNERSHIP_READ, NoStaleMaster",
-    "SKIP_VISIBILITY, Visible",
+    "SKIP_VISIBILITY, VisibleEpoch",
     "BARRIER_MEANS_SUCCESS, is violated"
   })
   void seededBugViolatesAnInvariant(SeededBug bug, String expectedText) {

@@ -60,7 +60,7 @@ class SegmentMutationTest {
           ~ if (isOnPath && installedRateKbps != ABSENT) ~ if (installedRateKbps != ABSENT && (isOnPath || !isReady)) \
           ~ SharedSegmentTest ~ meterDoesNotRiseWhileTheIngressUsesARetiringPath ~ BookedIngress|but was
           switch over to an unconfirmed standby ~ rules/IngressState \
-          ~ isReady(record, record.legs().getLast(), standbyHops) ~ true \
+          ~ isStandbyReady = standbyHops == HopStatus.CONFIRMED ~ isStandbyReady = true \
           ~ SwitchoverTest ~ unconfirmedStandbyTakesNoTrafficAndDelaysOnlyItsOwnLeg ~ IngressLast
           return on a stale view ~ rules/PathCondition \
           ~ LinkState state = linkStates.getState(link); ~ LinkState state = linkStates.getReportedState(link); \

@@ -154,9 +154,6 @@ class SwitchoverTest {
     reportLink(PRIMARY, LinkState.DOWN);
 
     assertNextSwitchAfter(COMMAND_MILLIS, STANDBY);
-    assertEquals(List.of(100_000L), List.copyOf(source.meterRates.values()));
-    fixture.visibleLimit = Long.MAX_VALUE;
-    assertNextSwitchAfter(100, STANDBY);
     assertEquals(List.of(200_000L), List.copyOf(source.meterRates.values()));
   }
 

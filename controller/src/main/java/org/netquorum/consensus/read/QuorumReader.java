@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.netquorum.consensus.Replica;
-import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.StrongClasses;
 import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.configuration.Configuration;
@@ -42,7 +41,8 @@ public final class QuorumReader {
   /** A spare that is this much further away than the last of the R nearest would never be first. */
   private static final long SPARE_MARGIN_NANOS = 3 * Timing.MILLISECOND;
 
-  private record WaitingRead(ReadRound.Read read, int stateClass, ReadCoverage coverage, Map<Long, Long> indexByTerm) {}
+  private record WaitingRead(
+      ReadRound.Read read, int stateClass, ReadCoverage coverage, Map<Long, Long> indexByTerm) {}
 
   /** The reads of one class and coverage that wait for their round. */
   private final class ReadQueue {
@@ -254,7 +254,8 @@ public final class QuorumReader {
     for (int position = 0; position < round.reads.size(); position++) {
       ReadRound.Read read = round.reads.get(position);
       var waiting =
-          new WaitingRead(read, stateClass, coverage, round.getAwaitedEntries(position, visibleIndex));
+          new WaitingRead(
+              read, stateClass, coverage, round.getAwaitedEntries(position, visibleIndex));
       if (isSatisfied(waiting)) {
         read.callback().accept(coverage);
       } else {

@@ -19,7 +19,6 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.PathPlanner;
@@ -263,7 +262,8 @@ public final class InventoryLoader implements DecisionListener {
   /** Reads the drains, linearizably. */
   public CompletableFuture<ListDrainsResponse> listDrains() {
     CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
-    log.readState(reply,
+    log.readState(
+        reply,
         () -> {
           DrainProgress progress = new DrainProgress(state);
           log.runWhenVisibleInBothClasses(

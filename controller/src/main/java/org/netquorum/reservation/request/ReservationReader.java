@@ -10,7 +10,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Grant;
 import org.netquorum.model.Leg;
@@ -20,7 +19,6 @@ import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReplicaState;
-import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
@@ -94,7 +92,10 @@ public final class ReservationReader {
    */
   public void listReservations(
       ReservationFilter filter, int firstSlot, int pageSize, CompletableFuture<Page> reply) {
-    log.readState(reply, requireClosedNotices(reply, () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply)));
+    log.readState(
+        reply,
+        requireClosedNotices(
+            reply, () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply)));
   }
 
   /** Returns the JSON size at which a page ends, even with fewer than {@code pageSize} elements. */
@@ -154,8 +155,7 @@ public final class ReservationReader {
 
   /** Like {@link #readBookings}. */
   public <T> void readState(Function<ReplicaState, T> query, CompletableFuture<T> reply) {
-    log.readState(reply,
-        () -> sendResult(() -> query.apply(state.getState()), reply));
+    log.readState(reply, () -> sendResult(() -> query.apply(state.getState()), reply));
   }
 
   private <T> void sendResult(Supplier<T> query, CompletableFuture<T> reply) {

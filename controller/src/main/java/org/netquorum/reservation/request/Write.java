@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
@@ -222,7 +221,8 @@ final class Write implements ProposalTracker.Proposer {
         failWrite(error);
       }
     });
-    log.readState(read,
+    log.readState(
+        read,
         () -> {
           read.complete(true);
           endWait();

@@ -1,6 +1,6 @@
 /**
- * Knows what an ingress waits for: the confirmations of its hops, the visibility of its record, and
- * the revalidation of its flow cache.
+ * Knows what an ingress waits for: the confirmations of its hops, and the revalidation of its flow
+ * cache.
  */
 @NullMarked
 package org.netquorum.southbound.confirmation;

@@ -105,7 +105,6 @@ final class IngressEntry extends RuleEntry {
     if (table.isAttached() && (previous == null || previous.getCurrentPath() == null)) {
       waitSequence = table.getOverlapGuard().allocateSequence();
     }
-    getContext().visibility().notifyWhenVisible(record.modifiedIndex(), this);
   }
 
   void removeRecord(ReservationRecord record) {
@@ -294,7 +293,6 @@ final class IngressEntry extends RuleEntry {
         table.getPipeline(),
         context.inventory().get(),
         records,
-        context.visibility().getVisibleIndex(),
         installedRule,
         getConvertedRule(),
         getInstalledRateKbps(),

@@ -20,7 +20,7 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * are pure functions of it, which keep these invariants:
  *
  * <ul>
- *   <li>A rule starts to forward only to a current, visible path whose hops are confirmed. With a
+ *   <li>A rule starts to forward only to a current, committed path whose hops are confirmed. With a
  *       standby, {@link PathPair} chooses it.
  *   <li>A meter never exceeds the booking of the path that its rule leads to. A move that changes
  *       the rate therefore uses a second meter, so that one flow-mod changes both. Cached flows
@@ -39,7 +39,6 @@ record IngressState(
     Pipeline pipeline,
     Inventory inventory,
     List<ReservationRecord> records,
-    long visibleIndex,
     @Nullable FlowRule installedRule,
     @Nullable FlowRule convertedRule,
     long installedRateKbps,
@@ -84,9 +83,9 @@ record IngressState(
     if (primary != null) {
       PathVersion installedPath = findInstalledPath(record);
       PathVersion standby = record.getStandbyPath();
-      boolean isPrimaryReady = isReady(record, record.legs().getFirst(), hops);
+      boolean isPrimaryReady = hops == HopStatus.CONFIRMED;
       if (standby != null) {
-        boolean isStandbyReady = isReady(record, record.legs().getLast(), standbyHops);
+        boolean isStandbyReady = standbyHops == HopStatus.CONFIRMED;
         if (new PathPair(primary, isPrimaryReady, standby, isStandbyReady)
             .selectsStandby(linkStates, installedPath)) {
           return computeActiveState(record, installedPath, standby, isStandbyReady, dropRule);
@@ -96,16 +95,6 @@ record IngressState(
     }
     boolean keepsRule = isForwarding() && !isInstalledRuleObsolete();
     return DesiredState.of(keepsRule ? installedRule : selectWritable(dropRule));
-  }
-
-  /**
-   * Returns whether the rule may start to lead to the current path of {@code leg}. A logged
-   * confirmation implies that the path was visible, so a switchover needs no progress of the log.
-   */
-  private boolean isReady(ReservationRecord record, Leg leg, @Nullable HopStatus legHops) {
-    return isVisible(record)
-        ? legHops == HopStatus.CONFIRMED
-        : record.findStandbyLeg() != null && leg.isPathConfirmed();
   }
 
   private DesiredState computeActiveState(
@@ -120,7 +109,7 @@ record IngressState(
     MeterRate meter;
     FlowRule nextRule = null;
     if (isOnPath && installedRateKbps != ABSENT) {
-      meter = isVisible(record) ? new MeterRate(false, rateKbps) : null;
+      meter = new MeterRate(false, rateKbps);
     } else if (isReady
         && installedRule != null
         && record.findStandbyLeg() != null
@@ -138,7 +127,7 @@ record IngressState(
         && (installedRateKbps < Math.min(rateKbps, bookedKbps) || installedRateKbps > bookedKbps)) {
       // Another writer has changed the meter of a rule that must stay on its earlier path.
       meter = new MeterRate(true, Math.min(rateKbps, bookedKbps));
-      if (spareRateKbps == meter.rateKbps() && isVisible(record)) {
+      if (spareRateKbps == meter.rateKbps()) {
         nextRule =
             RuleLayout.getIngressRule(pipeline, inventory, record, installedPath, spareMeterId);
       }
@@ -224,9 +213,6 @@ record IngressState(
    * current path of {@code leg}, if it has one, can take them.
    */
   boolean isReflected(ReservationRecord record, Leg leg) {
-    if (!isVisible(record)) {
-      return false;
-    }
     PathVersion path = record.getCurrentPath();
     if (path != null) {
       PathVersion standby = record.getStandbyPath();
@@ -248,21 +234,17 @@ record IngressState(
     return overlaps.mustStop() && isForwarding() && !hasLegacyPriority(installedRule);
   }
 
-  /** A record keeps its rule for as long as a read may return it as active, or as unreleased. */
+  /** A record keeps its rule while it is active, and its drop rule until it is released. */
   private boolean isInstalledRuleObsolete() {
     if (!isForwarding()) {
-      return findUnreleased(records) == null && records.stream().allMatch(this::isVisible);
+      return findUnreleased(records) == null;
     }
     ReservationRecord holder = findHolder();
-    return holder == null || (holder.phase() != Phase.ACTIVE && isVisible(holder));
+    return holder == null || holder.phase() != Phase.ACTIVE;
   }
 
   private boolean isForwarding() {
     return installedRule != null && !installedRule.isDropRule();
-  }
-
-  private boolean isVisible(ReservationRecord record) {
-    return record.modifiedIndex() <= visibleIndex;
   }
 
   /** Returns the record to one of whose booked paths the installed rule leads, or null. */

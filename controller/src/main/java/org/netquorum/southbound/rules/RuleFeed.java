@@ -26,7 +26,6 @@ import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.RuleBudget;
-import org.netquorum.model.StateClass;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.DecisionPosition;
@@ -74,7 +73,6 @@ public final class RuleFeed implements ReservationTable.Listener {
 
   private final RecordChange scannedRecord = new RecordChange();
   private boolean scanScheduled;
-  private long lastAwaitedIndex;
 
   public RuleFeed(
       Scheduler scheduler,
@@ -324,7 +322,6 @@ public final class RuleFeed implements ReservationTable.Listener {
     if (!record.isConfirmed()) {
       PathStage.APPLIED.log(record.slot());
     }
-    awaitVisibility(record.modifiedIndex());
     for (Leg leg : record.legs()) {
       if (HopConfirmationTracker.awaitsConfirmation(leg)) {
         PathVersion path = leg.paths().getLast();
@@ -335,21 +332,5 @@ public final class RuleFeed implements ReservationTable.Listener {
       }
     }
     toSwitchThread.execute(() -> switches.getRules(record.demand().source()).putIngress(record));
-  }
-
-  private void awaitVisibility(long logIndex) {
-    if (logIndex > lastAwaitedIndex) {
-      lastAwaitedIndex = logIndex;
-      log.runWhenVisible(StateClass.RESERVATION, logIndex, () -> sendVisibleIndex(logIndex));
-      // Older records that a scan finds later must not wait for this one.
-      long visibleIndex = log.getVisibleIndex(StateClass.RESERVATION);
-      if (visibleIndex < logIndex) {
-        sendVisibleIndex(visibleIndex);
-      }
-    }
-  }
-
-  private void sendVisibleIndex(long index) {
-    toSwitchThread.execute(() -> switches.onVisible(index));
   }
 }

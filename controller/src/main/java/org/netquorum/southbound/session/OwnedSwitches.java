@@ -182,10 +182,6 @@ public final class OwnedSwitches {
     Objects.requireNonNull(switches.get(switchIndex)).unloadRules();
   }
 
-  public void onVisible(long index) {
-    context.visibility().onVisible(index);
-  }
-
   public void requestPortStatistics(int switchIndex) {
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null) {

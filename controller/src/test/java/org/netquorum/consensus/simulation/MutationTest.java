@@ -65,6 +65,9 @@ class MutationTest {
           leave a preferred candidate without the last entries ~ RoleManager \
           ~ open && preferred ~ false \
           ~ SuccessionScenarioTest.firstCandidateGetsTheEntriesThatItMissedFromItsVoters ~ expected: <5>
+          take a leased read for one of committed entries ~ read/ReadRound \
+          ~ return intersectsMajority ? ~ return true ? \
+          ~ ResizingScenarioTest.readOfCommittedEntriesAsksAMajorityDespiteItsLease ~ the read indexes
           keep a lease for ever ~ read/ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection

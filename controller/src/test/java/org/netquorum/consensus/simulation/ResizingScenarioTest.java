@@ -121,6 +121,32 @@ class ResizingScenarioTest {
   }
 
   @Test
+  void readOfCommittedEntriesAsksAMajorityDespiteItsLease() {
+    scenario.resize(5, 1);
+    scenario.runFor(500);
+    AtomicBoolean isLagging = new AtomicBoolean(true);
+    network.setDropFilter((_, receiverId, message) ->
+        isLagging.get() && receiverId == 5 && Scenario.carriesEntries(message));
+    var write = scenario.startWrite(1);
+    scenario.runFor(50);
+    ReplicatedLog log = scenario.getController(5).getLog();
+    long committedIndex = scenario.getController(1).getLog().getAppliedIndex();
+    List<Long> readIndexes = new ArrayList<>();
+    for (boolean needsCommitted : new boolean[] {false, true}) {
+      log.read(
+          StateClass.RESERVATION,
+          ReplicatedLog.ALL_KEYS,
+          () -> needsCommitted,
+          confirmed -> readIndexes.add(confirmed ? log.getAppliedIndex() : -1));
+    }
+    scenario.runFor(50);
+    isLagging.set(false);
+    scenario.await(write);
+    scenario.runFor(200);
+    assertEquals(List.of(committedIndex - 1, committedIndex), readIndexes, "the read indexes");
+  }
+
+  @Test
   void leaseIsNotRenewedWithoutAnEntryThatTouchesAllClasses() {
     scenario.resize(5, 1);
     scenario.runFor(500);

@@ -105,7 +105,7 @@ class ChangeFeedTest {
                 case "runWhenVisible" -> null;
                 case "read" -> {
                   localIndex = clusterIndex;
-                  ((ReplicatedLog.ReadCallback) arguments[2]).onComplete(true);
+                  ((ReplicatedLog.ReadCallback) arguments[3]).onComplete(true);
                   yield null;
                 }
                 default -> throw new UnsupportedOperationException(method.getName());

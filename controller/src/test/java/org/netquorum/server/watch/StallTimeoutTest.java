@@ -69,7 +69,7 @@ class StallTimeoutTest {
                 case "isReady" -> true;
                 case "getAppliedIndex", "getVisibleIndex" -> 1L;
                 case "read" -> {
-                  ((ReplicatedLog.ReadCallback) arguments[2]).onComplete(true);
+                  ((ReplicatedLog.ReadCallback) arguments[3]).onComplete(true);
                   yield null;
                 }
                 default -> throw new UnsupportedOperationException(method.getName());

@@ -236,7 +236,8 @@ public final class InstalledDelivery implements DeploymentObserver {
             || hasLostTables(
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
-                && hasLostTables(trace.lastSwitch(), entry.firstReserve()))
+                && (hasLostTables(trace.lastSwitch(), entry.firstReserve())
+                    || endsBehindFailedLink(trace)))
             || ((trace.result() == PacketTrace.Result.DROP_RULE
                     || trace.result() == PacketTrace.Result.GATED)
                 && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS))
@@ -250,6 +251,14 @@ public final class InstalledDelivery implements DeploymentObserver {
         () ->
             "id %s was INSTALLED in revision %d, but its packets take %s"
                 .formatted(reservation.getId(), reservation.getRevision(), trace));
+  }
+
+  /** A port whose gate is not written yet has no segment entry, which stops the same packets. */
+  private boolean endsBehindFailedLink(PacketTrace trace) {
+    return !trace.directions().isEmpty()
+        && trace.pathRules().stream().noneMatch(rule -> rule.switchIndex() == trace.lastSwitch())
+        && !networkHistory.isUsableSince(
+            trace.directions().getLast() / 2, nanoClock.getAsLong() - MAX_REPORT_AGE_NANOS);
   }
 
   private boolean hasLostTables(int switchIndex, ClientCall<?, ?> firstReserve) {

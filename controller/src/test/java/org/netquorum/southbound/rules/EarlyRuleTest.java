@@ -68,14 +68,11 @@ class EarlyRuleTest {
   }
 
   @Test
-  void ingressWaitsForVisibilityDespiteEarlyConfirmations() {
-    fixture.visibleLimit = fixture.getVisibleIndex();
+  void ingressWaitsForTheCommitDespiteEarlyConfirmations() {
     fixture.appendReservation(ROUTE);
-    fixture.events.runFor(50);
-    fixture.commitAppended();
     fixture.events.runFor(500);
     assertEquals(Map.of(), source.rules);
-    fixture.visibleLimit = Long.MAX_VALUE;
+    fixture.commitAppended();
     awaitConvergence();
   }
 
