@@ -29,7 +29,7 @@ class SeededBugTest {
       textBlock =
           """
           Linearizability ~ LAGGING_REPLICA ~ read without a quorum ~ policy/CountingLog \
-            ~ log.read(stateClass, key, callback); ~ callback.onComplete(true);
+            ~ log.read(stateClass, key, needsCommitted, callback); ~ callback.onComplete(true);
           MonotonicRevisions ~ LINK_FAILURE ~ read every record as not installed ~ reservation/request/ReservationReader \
             ~ view = new ReservationView(record, state.getInventory(), record.isConfirmed()) ~ view = new ReservationView(record, state.getInventory(), false)
           LinkCapacity ~ LINK_FAILURE ~ meter twice the booked rate ~ southbound/rules/IngressState \
