@@ -146,7 +146,7 @@ public final class PathPlanner {
   }
 
   /** Returns whether fresh reports show each of the directed {@code links} as up. */
-  boolean areLinksUp(int[] links) {
+  public boolean areLinksUp(int[] links) {
     return linkStates.isCurrent()
         && Arrays.stream(links)
             .mapToObj(linkStates::getState)
@@ -278,6 +278,17 @@ public final class PathPlanner {
             && !findCandidates(bookings, record, _ -> 0, this::getOptimisticState)
                 .candidates()
                 .isEmpty());
+  }
+
+  /** Returns the best path for a request if all uncertain links were up, or null. */
+  public int @Nullable [] findOptimisticLinks(LinkBookings bookings, PathRequirement path) {
+    DemandLinks links = getDemandLinks(bookings.getInventory(), path.demand());
+    return findLinks(
+            bookings,
+            path.demand(),
+            link -> bookings.canAddPath(link, path) && !links.isRestricted(link),
+            this::getOptimisticState)
+        .links();
   }
 
   /** Returns {@code UP} for a link whose state is uncertain. */

@@ -334,6 +334,17 @@ class WriteScenariosTest {
   }
 
   @Test
+  void writeThatWaitsForAStaleLinkSearchesAgainAsSoonAsThatIsFresh() {
+    cluster.setLinkState(0, LinkState.STALE);
+    var write = cluster.reserve(1, "r", "a", "b", 500);
+    cluster.advanceMillis(1100); // The backoff is above 500 ms by now, and ends after 1.5 s.
+    cluster.setLinkState(0, LinkState.UP);
+    cluster.advanceMillis(150);
+    assertEquals(500, cluster.getBookedMbps(0));
+    cluster.await(write);
+  }
+
+  @Test
   void failureMovesWhatFitsAndRepairRestoresTheRest() {
     IntStream.range(0, 8)
         .forEach(index -> cluster.await(cluster.reserve(1, "r" + index, "a", "b", 100)));

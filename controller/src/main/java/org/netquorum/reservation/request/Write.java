@@ -139,6 +139,8 @@ final class Write implements ProposalTracker.Proposer {
     /** Null if there was no search, or it exceeded its budget. */
     private @Nullable Plan plan;
 
+    private int @Nullable [] awaitedLinks;
+
     /** {@code search} is null in the first job, which derives it from a reserve's endpoints. */
     SearchJob(@Nullable WriteSearch search, boolean isLong) {
       this.search = search;
@@ -162,6 +164,9 @@ final class Write implements ProposalTracker.Proposer {
             isLong
                 ? search.runLongSearch(context, request.isDryRun())
                 : search.runShortSearch(context, request.isDryRun());
+        if (plan != null && plan.result() instanceof PathResult.StaleView) {
+          awaitedLinks = search.findAwaitedLinks(context.planner());
+        }
       }
     }
 
@@ -286,7 +291,7 @@ final class Write implements ProposalTracker.Proposer {
       proposeAttempt(attempts.createAttempt(dispatcher.allocateAttemptId(), demand));
     } else if (record != null && !record.canAddPath()) {
       context.counters().increment(Counter.PATH_LIMIT);
-      waitForSwitches(RETRY_DELAY_NANOS);
+      waitForSwitches(RETRY_DELAY_NANOS, /* awaitedLinks= */ null);
     } else if (firstJob != null && finished != null) {
       finishSearch(firstJob);
     } else {
@@ -364,11 +369,16 @@ final class Write implements ProposalTracker.Proposer {
    * Waits for switches to report or confirm. Overload delays them too, so the write leaves its
    * window at once only if an endpoint is known to be unreachable.
    */
-  private void waitForSwitches(long delayNanos) {
+  private void waitForSwitches(long delayNanos, int @Nullable [] awaitedLinks) {
     if (findUnreachableEndpoint() >= 0 || getAgeNanos() > InFlightWindow.TARGET_LATENCY_NANOS) {
       permit.suspendSlot();
     }
-    startAttemptAfter(delayNanos);
+    if (awaitedLinks == null) {
+      startAttemptAfter(delayNanos);
+    } else {
+      phase = Phase.WAITING;
+      dispatcher.getFreshViewWaits().addWait(awaitedLinks, delayNanos, this::endWait);
+    }
   }
 
   // SEARCHING
@@ -395,7 +405,7 @@ final class Write implements ProposalTracker.Proposer {
       startSearch(search, /* isLong= */ true);
     } else if (plan.result() instanceof PathResult.StaleView
         && (resize == null || !resize.isPathOptional())) {
-      waitForFreshView();
+      waitForFreshView(job.awaitedLinks);
     } else {
       Inventory inventory = search.bookings().getInventory();
       int blockedSwitch =
@@ -413,12 +423,11 @@ final class Write implements ProposalTracker.Proposer {
     }
   }
 
-  private void waitForFreshView() {
+  private void waitForFreshView(int @Nullable [] awaitedLinks) {
     long ageNanos = getAgeNanos();
     if (ageNanos < PathPlanner.STALE_VIEW_TIMEOUT_NANOS) {
       context.counters().increment(Counter.STALE_VIEW);
-      // A search that meets stale links is long, and overload is a common cause of them.
-      waitForSwitches(RETRY_DELAY_NANOS + ageNanos / 2);
+      waitForSwitches(RETRY_DELAY_NANOS + ageNanos / 2, awaitedLinks);
     } else {
       failWrite(
           WriteErrors.createStaleViewError(

@@ -34,6 +34,7 @@ public final class WriteDispatcher implements DecisionListener {
 
   private final SwitchLimits switchLimits;
   private final RefusalExplainer explainer;
+  private final FreshViewWaits freshViewWaits;
 
   private volatile int windowSize = MIN_WINDOW_SIZE;
   private int lastAttemptId;
@@ -43,6 +44,7 @@ public final class WriteDispatcher implements DecisionListener {
     this.context = context;
     lastAttemptId = random.nextInt();
     explainer = new RefusalExplainer(context.stateThread(), context.longSearches());
+    freshViewWaits = new FreshViewWaits(context.stateThread(), context.planner());
     switchLimits = new SwitchLimits(context.planner().getSwitchStates(), () -> windowSize);
 
     // Releases relieve an overload, so other writes cannot take their window.
@@ -93,6 +95,10 @@ public final class WriteDispatcher implements DecisionListener {
   void addWrite(Write write) {
     writesByKey.put(write.getQualifiedKey(), write);
     startedWrites.add(write);
+  }
+
+  FreshViewWaits getFreshViewWaits() {
+    return freshViewWaits;
   }
 
   RefusalExplainer getExplainer() {

@@ -45,14 +45,23 @@ record WriteSearch(
 
   /** Returns null if the search visits too many switches. */
   PathPlanner.@Nullable Plan runShortSearch(WriteContext context, boolean isDryRun) {
+    return runSearch(context, isDryRun, createShortBudget());
+  }
+
+  /** Returns a path that lacks only a fresh view, or null if a short search finds none. */
+  int @Nullable [] findAwaitedLinks(PathPlanner planner) {
+    int[] links =
+        SearchBudget.runWithinBudget(
+            createShortBudget(), () -> planner.findOptimisticLinks(bookings, getRequirement()));
+    return links == null || planner.areLinksUp(links) ? null : links;
+  }
+
+  private static BooleanSupplier createShortBudget() {
     int[] switchCount = {0};
-    return runSearch(
-        context,
-        isDryRun,
-        () -> {
-          switchCount[0] += SearchBudget.SWITCHES_PER_CHECK;
-          return switchCount[0] > SHORT_SEARCH_SWITCH_COUNT;
-        });
+    return () -> {
+      switchCount[0] += SearchBudget.SWITCHES_PER_CHECK;
+      return switchCount[0] > SHORT_SEARCH_SWITCH_COUNT;
+    };
   }
 
   /** Returns null if the search takes longer than {@link WorkScheduler#MAX_DELAY_NANOS}. */
