@@ -105,7 +105,11 @@ class ControllerSimulationTest {
   void reusedLabelsBreakNoPromise() {
     long reuseCount = 0;
     long sharedReuseCount = 0;
-    for (long seed : new long[] {1, 2, 3, 4, 17, 18}) {
+    // Few schedules reuse a per-hop label, so further seeds follow until one has.
+    long[] seeds =
+        LongStream.concat(LongStream.of(1, 2, 3, 4, 17, 18), LongStream.range(19, 50)).toArray();
+    for (int index = 0; index < seeds.length && (index < 6 || reuseCount == 0); index++) {
+      long seed = seeds[index];
       LabelReuseCounter counter = new LabelReuseCounter();
       assertDoesNotThrow(
           () -> ControllerSimulation.runSeedWithLabelCount(seed, /* linkLabelCount= */ 8, counter),
