@@ -15,16 +15,16 @@ import org.netquorum.transport.EventLoopScheduler;
 final class TrafficExchange implements Runnable {
   private static final int MAX_BATCH_FLOW_COUNT = 50_000;
 
-  /** Ends the propagation around a forwarding loop; the next period continues it. */
-  private static final int MAX_TASKS_PER_PERIOD = 256;
+  /** The pause after a task is this many times its duration. */
+  private static final int DURATION_FACTOR = 3;
 
   /**
-   * A propagation is followed by a pause of this many times its duration. In a flap storm, the
-   * changes of a link then cancel out instead of taking most of the thread.
+   * It also grows with the lateness of the task's timer, so a busy thread or machine does little of
+   * this work. In a flap storm, the changes of a link then cancel out.
    */
-  private static final int PAUSE_FACTOR = 19;
+  private static final int LATENESS_FACTOR = 16;
 
-  private static final long MAX_PAUSE_NANOS = 5_000_000_000L;
+  private static final long MAX_PAUSE_NANOS = 100_000_000L;
 
   private final EmulatedNetwork network;
   private final NetworkLayout layout;
@@ -36,9 +36,6 @@ final class TrafficExchange implements Runnable {
   private final BitSet busyEmulators = new BitSet();
 
   private boolean isPropagating;
-  private int taskCount;
-  private long busyNanos;
-  private long pauseEndNanos = System.nanoTime();
 
   TrafficExchange(
       EmulatedNetwork network,
@@ -53,10 +50,8 @@ final class TrafficExchange implements Runnable {
 
   @Override
   public void run() {
-    taskCount = 0;
-    if (!isPropagating && System.nanoTime() - pauseEndNanos >= 0) {
-      busyNanos = 0;
-      propagateChanges();
+    if (!isPropagating) {
+      propagateChanges(System.nanoTime());
     }
     for (var entry : unsentFlows.int2ObjectEntrySet()) {
       if (!entry.getValue().isEmpty() && !busyEmulators.get(entry.getIntKey())) {
@@ -65,16 +60,17 @@ final class TrafficExchange implements Runnable {
     }
   }
 
-  private void propagateChanges() {
+  private void propagateChanges(long dueNanos) {
     long startNanos = System.nanoTime();
-    isPropagating =
-        !network.traffic.propagateChanges(this::queueFlow) && ++taskCount < MAX_TASKS_PER_PERIOD;
-    long endNanos = System.nanoTime();
-    busyNanos += endNanos - startNanos;
-    pauseEndNanos = endNanos + Math.min(PAUSE_FACTOR * busyNanos, MAX_PAUSE_NANOS);
+    isPropagating = !network.traffic.propagateChanges(this::queueFlow);
     if (isPropagating) {
-      // A timer, unlike execute, lets the event loop poll its sockets between two tasks.
-      switchThread.schedule(1, this::propagateChanges);
+      long endNanos = System.nanoTime();
+      long pauseNanos =
+          Math.clamp(
+              DURATION_FACTOR * (endNanos - startNanos) + LATENESS_FACTOR * (startNanos - dueNanos),
+              1,
+              MAX_PAUSE_NANOS);
+      switchThread.schedule(pauseNanos, () -> propagateChanges(endNanos + pauseNanos));
     }
   }
 

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -25,11 +26,9 @@ import org.netquorum.switchmodel.Packet;
  * same labels, apart from the bottom one of a stack; only flows that changed are propagated.
  */
 final class TrafficModel {
-  /** One call of {@link #propagateChanges} takes this many switches, and at least as many flows. */
-  private static final int BATCH_SIZE = 256;
-
-  /** A call takes this fraction of a larger backlog, which bounds that if calls are rare. */
-  private static final int BACKLOG_DIVISOR = 8;
+  // The work of one call of propagateChanges, which takes about a millisecond.
+  private static final int BATCH_SWITCH_COUNT = 32;
+  private static final int BATCH_FLOW_COUNT = 128;
 
   // A flow's key holds the top label, the second one or 0, IS_STACK, and the directed link.
   private static final int LABEL_BITS = 20;
@@ -42,6 +41,7 @@ final class TrafficModel {
     long offeredKbps;
     long outFlow = NO_FLOW;
     long sentKbps;
+    boolean isQueued;
   }
 
   /** The streams of one switch, and the changes that {@link #propagateChanges} has yet to apply. */
@@ -73,7 +73,11 @@ final class TrafficModel {
 
   private final BitSet changedPorts = new BitSet();
   private final ArrayDeque<SwitchTraffic> changedSwitches = new ArrayDeque<>();
+
+  /** The flows that arrive in this process, each once, so changes merge while they wait. */
   private final LongArrayFIFOQueue changedFlows = new LongArrayFIFOQueue();
+
+  private final LongLinkedOpenHashSet changedRemoteFlows = new LongLinkedOpenHashSet();
 
   TrafficModel(EmulatedNetwork network, Inventory inventory) {
     this.network = network;
@@ -132,21 +136,18 @@ final class TrafficModel {
    * Returns whether all are done.
    */
   boolean propagateChanges(LongConsumer remoteFlowConsumer) {
-    for (int count = 0; count < BATCH_SIZE && !changedSwitches.isEmpty(); count++) {
+    for (int count = 0; count < BATCH_SWITCH_COUNT && !changedSwitches.isEmpty(); count++) {
       applyChanges(changedSwitches.remove());
     }
     if (changedSwitches.isEmpty()) {
       changedPorts.clear();
     }
-    int maxFlowCount = Math.max(BATCH_SIZE, changedFlows.size() / BACKLOG_DIVISOR);
-    for (int count = 0; count < maxFlowCount && !changedFlows.isEmpty(); count++) {
+    for (int count = 0; count < BATCH_FLOW_COUNT && !changedFlows.isEmpty(); count++) {
       long flow = changedFlows.dequeueLong();
-      EmulatedSwitch target = network.findHostedSwitch(inventory.getTarget(getLink(flow)));
-      if (target == null) {
-        remoteFlowConsumer.accept(flow);
-      } else {
-        routeArrival(getTraffic(target), flow);
-      }
+      routeArrival(getTraffic(network.getHostedSwitch(inventory.getTarget(getLink(flow)))), flow);
+    }
+    while (!changedRemoteFlows.isEmpty()) {
+      remoteFlowConsumer.accept(changedRemoteFlows.removeFirstLong());
     }
     return changedSwitches.isEmpty() && changedFlows.isEmpty();
   }
@@ -156,7 +157,8 @@ final class TrafficModel {
     SwitchTraffic traffic = markSwitch(device);
     int reverseLink = device.ports.findLink((int) rule.match.getValue(Field.IN_PORT));
     if (rule.match.hasField(Field.MPLS_LABEL) && reverseLink >= 0 && !traffic.hasHadStack) {
-      changedFlows.enqueue((long) (reverseLink ^ 1) << LINK_SHIFT | rule.getInLabel());
+      long flow = (long) (reverseLink ^ 1) << LINK_SHIFT | rule.getInLabel();
+      markArrival(flow, traffic.arrivals.get(flow));
     } else if (rule.match.hasField(Field.MPLS_LABEL)) {
       traffic.changedLabels.add(rule.getInLabel());
     } else if (rule.match.getValue(Field.ETHER_TYPE) == OpenFlow.ETHER_TYPE_MPLS
@@ -187,7 +189,7 @@ final class TrafficModel {
                 || traffic.changedLabels.contains(getLabel(flow, 0))
                 || traffic.changedLabels.contains(getLabel(flow, 1))
                 || (traffic.hasChangedPort && hasChangedPort(entry.getValue()))) {
-              changedFlows.enqueue(flow);
+              markArrival(flow, entry.getValue());
             }
           });
     }
@@ -209,10 +211,8 @@ final class TrafficModel {
   }
 
   private void routeArrival(SwitchTraffic traffic, long flow) {
-    Stream stream = traffic.arrivals.get(flow);
-    if (stream == null) {
-      return;
-    }
+    Stream stream = Objects.requireNonNull(traffic.arrivals.get(flow));
+    stream.isQueued = false;
     if (stream.offeredKbps == 0) {
       traffic.arrivals.remove(flow);
       sendStream(stream, NO_FLOW, 0);
@@ -261,12 +261,23 @@ final class TrafficModel {
     }
     EmulatedSwitch target = network.findHostedSwitch(inventory.getTarget(getLink(flow)));
     if (target != null) {
-      getTraffic(target).arrivals.computeIfAbsent(flow, _ -> new Stream()).offeredKbps += deltaKbps;
-    } else if (remoteRatesKbps.addTo(flow, deltaKbps) + deltaKbps == 0) {
-      remoteRatesKbps.remove(flow);
+      Stream stream = getTraffic(target).arrivals.computeIfAbsent(flow, _ -> new Stream());
+      stream.offeredKbps += deltaKbps;
+      markArrival(flow, stream);
+    } else {
+      if (remoteRatesKbps.addTo(flow, deltaKbps) + deltaKbps == 0) {
+        remoteRatesKbps.remove(flow);
+      }
+      changedRemoteFlows.add(flow);
     }
     counters.changeRate(getLink(flow), deltaKbps);
-    changedFlows.enqueue(flow);
+  }
+
+  private void markArrival(long flow, @Nullable Stream stream) {
+    if (stream != null && !stream.isQueued) {
+      stream.isQueued = true;
+      changedFlows.enqueue(flow);
+    }
   }
 
   private SwitchTraffic markSwitch(EmulatedSwitch device) {

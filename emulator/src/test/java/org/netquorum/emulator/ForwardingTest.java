@@ -165,7 +165,9 @@ class ForwardingTest {
     controllers.get(2).assertAccepted(createTransitRule(17, 18));
     controllers.get(0).assertAccepted(createTransitRule(18, 16));
     assertEquals("LOOP at s1", describeTrace(createIngressPacket()));
-    computeRates();
+    for (int batch = 0; batch < 3; batch++) {
+      computeRates();
+    }
     assertEquals(1_000_000L, computeRates().get(1));
   }
 
