@@ -8,7 +8,7 @@ const RELAXATION_COUNT = 120;
 const PATH_OFFSETS = { current: 0, standby: 0.5, previous: -0.5 };
 
 export function getDiameter(group, isInside, childCount) {
-  return group.isSwitch ? 14 : !isInside ? 20 : Math.max(26, Math.min(88, 230 / Math.sqrt(childCount)));
+  return group.isSwitch ? 14 : !isInside ? 20 : Math.max(26, Math.min(88, 700 / childCount));
 }
 
 // Resolves a color of console.css for the current color scheme.
@@ -39,7 +39,7 @@ export function createStyle() {
     "edge.outside": { "line-opacity": 0.45 },
     "edge.hovered": { "line-color": muted, "line-opacity": 1, "z-index": 1 },
     // A curve also keeps a path from hiding a failed link.
-    "edge.curved, edge.failed": { "curve-style": "unbundled-bezier", "control-point-distances": -70 },
+    "edge.curved, edge.failed": { "curve-style": "unbundled-bezier", "control-point-distances": -55 },
     "edge.failed": { "line-color": red, "line-opacity": 1, color: red, width: 3, "font-weight": "bold", "text-background-opacity": 1, "z-index": 2 },
     "edge.path": { width: 3, "line-color": blue, "target-arrow-color": blue, "target-arrow-shape": "triangle", "arrow-scale": 0.75, "curve-style": "straight", events: "no", "z-index": 5 },
     "edge.standby": { width: 2.5, "line-color": orange, "target-arrow-color": orange, "line-style": "dashed", "z-index": 4 },

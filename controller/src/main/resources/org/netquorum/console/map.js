@@ -26,11 +26,14 @@ let onElementSelected = () => {};
 
 const getNodeId = (number) => `group-${number}`;
 
+// Inside a region, its name at the start of an id only takes space.
+function formatName(group) {
+  const prefix = `${network.switches[level.focus.members[0]]?.region}-`;
+  return level.focus.parent && group.name.startsWith(prefix) && group.name !== prefix ? group.name.slice(prefix.length) : group.name;
+}
+
 function formatLabel(group) {
-  // Inside a region, its name at the start of an id only takes space.
-  const prefix = `${network.switches[level.focus.members[0]].region}-`;
-  const name = level.focus.parent && group.name.startsWith(prefix) && group.name !== prefix ? group.name.slice(prefix.length) : group.name;
-  return group.isSwitch ? name : `${name}\n${formatCount(group.members.length, "switch", "switches")}`;
+  return group.isSwitch ? formatName(group) : `${formatName(group)}\n${formatCount(group.members.length, "switch", "switches")}`;
 }
 
 function showGroup(focus) {
@@ -50,7 +53,7 @@ function showGroup(focus) {
       classes: ["bundle", ends[1] < childCount ? "inside" : "outside"],
     }))]);
   arrangeNodes(graph);
-  updateChildren("breadcrumbs", ...focus.listAncestors().map((group, depth) => createAction("ancestor", depth, group.name)));
+  updateChildren("breadcrumbs", ...focus.listAncestors().map((group, depth) => createAction("ancestor", depth, formatName(group))));
   updateChildren("map-children", createElement("option", { value: "" }, "Open\u2026"),
     ...focus.getChildren().map((child, number) => createElement("option", { value: number }, child.name)));
   drawFailures();

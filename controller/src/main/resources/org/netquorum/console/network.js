@@ -1,7 +1,9 @@
 // The inventory as a tree of groups, so that no level of the map grows with the network.
 // The children of the root are the regions. A group is divided when it is first opened.
 
-const MAX_CHILD_COUNT = 48;
+// The most children of one group that fit the map with their labels.
+const MAX_SWITCH_COUNT = 48;
+const MAX_GROUP_COUNT = 17;
 const MAX_SWEEP_COUNT = 10;
 
 // One step of the Louvain method: moves each node to the adjacent community that raises the modularity
@@ -32,6 +34,24 @@ function addWeight(weights, key, weight) {
   weights.set(key, (weights.get(key) ?? 0) + weight);
 }
 
+// While there are too many parts, joins the smallest to the neighbor that it has most links to, unless
+// the result would be over twice the size of an even share.
+function mergeSmallParts(parts, graph) {
+  const maxLength = (2 * parts.flat().length) / MAX_GROUP_COUNT;
+  const owners = [...parts.keys()];
+  const findOwner = (node) => owners[node] === node ? node : findOwner(owners[node]);
+  let count = parts.length;
+  for (const node of [...parts.keys()].sort((first, second) => parts[first].length - parts[second].length)) {
+    const owner = [...graph[node]].sort(([, first], [, second]) => second - first).map(([other]) => findOwner(other))
+      .find((other) => other !== node && parts[other].length + parts[node].length <= maxLength);
+    if (count > MAX_GROUP_COUNT && owner !== undefined) {
+      [parts[owner], owners[node]] = [parts[owner].concat(parts[node]), owner];
+      count--;
+    }
+  }
+  return parts.filter((_, node) => owners[node] === node);
+}
+
 // Returns the nodes of each densely connected part, such as a metro area or a pod.
 function findCommunities(adjacency) {
   let parts = adjacency.map((_, node) => [node]);
@@ -39,7 +59,7 @@ function findCommunities(adjacency) {
     const communities = assignCommunities(graph);
     const merged = [...Map.groupBy(parts, (_, node) => communities[node]).values()].map((members) => members.flat());
     if (merged.length === parts.length) {
-      return parts;
+      return mergeSmallParts(parts, graph);
     }
     const coarse = merged.map(() => new Map());
     graph.forEach((neighbors, node) => neighbors.forEach((weight, other) => addWeight(coarse[communities[node]], communities[other], weight)));
@@ -47,9 +67,9 @@ function findCommunities(adjacency) {
   }
 }
 
-// Returns at most MAX_CHILD_COUNT runs of consecutive elements.
+// Returns at most MAX_GROUP_COUNT runs of consecutive elements.
 function splitEvenly(elements, minLength) {
-  const length = Math.max(minLength, Math.ceil(elements.length / MAX_CHILD_COUNT));
+  const length = Math.max(minLength, Math.ceil(elements.length / MAX_GROUP_COUNT));
   return [...Map.groupBy(elements, (_, index) => Math.floor(index / length)).values()];
 }
 
@@ -79,7 +99,7 @@ class Group {
       return splitEvenly(regions, 1).map((run) =>
         createGroup(run.length === 1 ? run[0][0] : `${run[0][0]} to ${run.at(-1)[0]}`, run.flatMap(([, part]) => part)));
     }
-    if (members.length <= MAX_CHILD_COUNT) {
+    if (members.length <= MAX_SWITCH_COUNT) {
       return members.map(createSwitch);
     }
     const positions = new Map(members.map((index, position) => [index, position]));
@@ -90,7 +110,7 @@ class Group {
     });
     const communities = findCommunities(adjacency).map((part) => part.map((position) => members[position]));
     // A star or a clique is one community.
-    const parts = communities.length === 1 ? splitEvenly(members, MAX_CHILD_COUNT) : splitEvenly(communities, 1).map((run) => run.flat());
+    const parts = communities.length === 1 ? splitEvenly(members, MAX_SWITCH_COUNT) : splitEvenly(communities, 1).map((run) => run.flat());
     return parts.map((part) => part.length === 1 ? createSwitch(part[0]) : createGroup(network.switches[network.findBusiestSwitch(part)].id, part));
   }
 }
