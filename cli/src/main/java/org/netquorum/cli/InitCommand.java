@@ -87,7 +87,9 @@ final class InitCommand implements Callable<Integer> {
       output.printf("Copy %s to %s (%s).%n", file.getParent(), member.host(), member.region());
     }
     if (!add && !insecure) {
-      output.printf("Switch credentials: %s%n", directory.resolve("switch"));
+      output.printf(
+          "Switch credentials: run \"netquorum switch-certificate issue\" for each switch; emulators use %s%n",
+          directory.resolve("switch"));
       output.printf("Client tokens: %s%n", directory.resolve("client"));
       output.printf("Signing keys, to keep offline: %s%n", directory.resolve("authority"));
     }

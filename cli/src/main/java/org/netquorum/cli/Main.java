@@ -29,6 +29,7 @@ public final class Main {
           BenchCommand.class,
           CheckCommand.class,
           InitCommand.class,
+          SwitchCertificateCommand.class,
           DemoCommand.class,
           LocalCommand.class,
           EmulatorCommand.class,

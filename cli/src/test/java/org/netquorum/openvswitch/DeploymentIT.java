@@ -94,7 +94,8 @@ class DeploymentIT {
       controllers.put(id, startController(id));
     }
     runScript(ADMIN, guide.getBlock("sh", "topology load"));
-    runScript(SWITCHES, "cp -a cluster/switch .");
+    runScript(ADMIN, "dpid=1,2\n" + guide.getBlock("sh", "switch-certificate"));
+    runScript(SWITCHES, "cp -a cluster/switch-1,2 switch");
     runScript(SWITCHES, guide.getSwitchScript("a", 1));
     runScript(SWITCHES, guide.getSwitchScript("b", 2));
     for (String bridge : List.of("a", "b")) {

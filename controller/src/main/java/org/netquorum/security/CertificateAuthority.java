@@ -76,6 +76,32 @@ public final class CertificateAuthority {
   /** Issues a TLS client certificate, which is also a server certificate for {@code hosts}. */
   public void issueCertificate(String commonName, List<String> hosts, Path directory)
       throws IOException, GeneralSecurityException {
+    issueCertificate(
+        commonName,
+        hosts.stream().map(CertificateAuthority::createHostName).toArray(GeneralName[]::new),
+        /* isServer= */ !hosts.isEmpty(),
+        directory);
+  }
+
+  /**
+   * Issues a TLS client certificate that may claim only {@code dpids}, of which there is one at
+   * least.
+   */
+  public void issueSwitchCertificate(List<Long> dpids, Path directory)
+      throws IOException, GeneralSecurityException {
+    issueCertificate(
+        "switch " + Long.toUnsignedString(dpids.getFirst()),
+        dpids.stream()
+            .map(SwitchCertificates::formatDpidUri)
+            .map(uri -> new GeneralName(GeneralName.uniformResourceIdentifier, uri))
+            .toArray(GeneralName[]::new),
+        /* isServer= */ false,
+        directory);
+  }
+
+  private void issueCertificate(
+      String commonName, GeneralName[] names, boolean isServer, Path directory)
+      throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeys();
     X509v3CertificateBuilder builder =
         createBuilder(
@@ -86,10 +112,10 @@ public final class CertificateAuthority {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
     List<KeyPurposeId> purposes = new ArrayList<>(List.of(KeyPurposeId.id_kp_clientAuth));
-    if (!hosts.isEmpty()) {
+    if (isServer) {
       purposes.add(KeyPurposeId.id_kp_serverAuth);
-      GeneralName[] names =
-          hosts.stream().map(CertificateAuthority::createHostName).toArray(GeneralName[]::new);
+    }
+    if (names.length > 0) {
       builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
     builder.addExtension(

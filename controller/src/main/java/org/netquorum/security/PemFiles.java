@@ -33,7 +33,7 @@ public final class PemFiles {
     return InputFiles.read(file, 1);
   }
 
-  static X509Certificate[] readCertificates(Path file) throws InvalidFileException {
+  public static X509Certificate[] readCertificates(Path file) throws InvalidFileException {
     try {
       X509Certificate[] certificates =
           CertificateFactory.getInstance("X.509")

@@ -5,13 +5,18 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.ControllerThread;
+import org.netquorum.runtime.WorkerPool;
+import org.netquorum.security.SwitchCertificates;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.southbound.openflow.OpenFlowListener;
+import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.transport.ConnectionInterceptor;
 import org.netquorum.transport.ConnectionLimiter;
 import org.netquorum.transport.PeerNetwork;
@@ -25,6 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  private static final long REVOCATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private Controller() {}
 
@@ -67,6 +74,32 @@ public final class Controller {
     }
   }
 
+  private static Function<SwitchConnection, SwitchConnection.Handler> createSwitchAcceptor(
+      ControllerConfig config, ProcessEnvironment environment, ControllerAssembly assembly)
+      throws IOException {
+    Credentials credentials = config.credentials();
+    if (credentials == null) {
+      return assembly.getSouthbound()::accept;
+    }
+    var certificates = new SwitchCertificates(credentials.switchAuthorityCertificate());
+    Runnable reloadRevocations =
+        () -> {
+          try {
+            certificates.reloadRevocations();
+          } catch (IOException failure) {
+            LOG.warn("Cannot read the revoked switches: {}", failure.toString());
+          }
+        };
+    var stateThread = environment.getScheduler(ControllerThread.STATE);
+    stateThread.execute(() ->
+        stateThread.repeat(
+            REVOCATION_PERIOD_NANOS,
+            () -> environment.getPool(WorkerPool.BACKGROUND).execute(reloadRevocations)));
+    return connection ->
+        new CertifiedSwitchHandler(
+            connection, assembly.getSouthbound().accept(connection), certificates);
+  }
+
   private static void bindListeners(
       ControllerConfig config, ProcessEnvironment environment, ControllerAssembly assembly)
       throws IOException {
@@ -83,7 +116,7 @@ public final class Controller {
         environment.getScheduler(ControllerThread.SWITCH).getEventLoop(),
         new InetSocketAddress(config.bindAddress(), local.openflowPort()),
         credentials == null ? null : TlsContexts.createOpenflowServer(credentials),
-        assembly.getSouthbound()::accept);
+        createSwitchAcceptor(config, environment, assembly));
     new ApiServer(
             config.bindAddress(),
             local.apiPort(),

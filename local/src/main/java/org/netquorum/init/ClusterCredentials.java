@@ -56,6 +56,16 @@ final class ClusterCredentials {
     PrivateFiles.createFile(authorities.resolve(TOKENS), TokenFile.format(tokens));
   }
 
+  static CertificateAuthority readControllerAuthority(Path directory) throws IOException {
+    return CertificateAuthority.read(
+        directory.resolve(AUTHORITY_DIRECTORY).resolve(CONTROLLER_AUTHORITY));
+  }
+
+  static CertificateAuthority readSwitchAuthority(Path directory) throws IOException {
+    return CertificateAuthority.read(
+        directory.resolve(AUTHORITY_DIRECTORY).resolve(SWITCH_AUTHORITY));
+  }
+
   /** Writes the credentials of {@code member} to {@code output}. */
   static Credentials createForController(Path directory, Member member, Path output)
       throws IOException, GeneralSecurityException {
@@ -67,15 +77,14 @@ final class ClusterCredentials {
             output.resolve(PemFiles.PRIVATE_KEY),
             output.resolve(TOKENS),
             output.resolve(PemFiles.SWITCH_AUTHORITY));
-    CertificateAuthority authority =
-        CertificateAuthority.read(authorities.resolve(CONTROLLER_AUTHORITY));
+    CertificateAuthority authority = readControllerAuthority(directory);
     authority.issueCertificate(
         Member.formatId(member.id()),
         Stream.of(member.host(), "localhost", "127.0.0.1").distinct().toList(),
         output);
     authority.writeCertificate(credentials.authorityCertificate());
-    CertificateAuthority.read(authorities.resolve(SWITCH_AUTHORITY))
-        .writeCertificate(credentials.switchAuthorityCertificate());
+    readSwitchAuthority(directory).writeCertificate(credentials.switchAuthorityCertificate());
+    SwitchCredentials.copyRevocations(directory, output);
     PrivateFiles.createFile(credentials.tokens(), Files.readString(authorities.resolve(TOKENS)));
     return credentials;
   }

@@ -152,7 +152,7 @@ public final class ClusterInitializer {
   }
 
   /** Returns at least one file, in the order of the ids. */
-  private static List<Path> listConfigFiles(Path directory) throws InvalidFileException {
+  static List<Path> listConfigFiles(Path directory) throws InvalidFileException {
     List<Path> files =
         IntStream.rangeClosed(1, Member.MAX_ID)
             .mapToObj(id -> getConfigFile(directory, id))

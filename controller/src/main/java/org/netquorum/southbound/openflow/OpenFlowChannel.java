@@ -5,9 +5,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.function.Function;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.transport.ChannelCloser;
 import org.netquorum.transport.ConnectionLimiter;
@@ -141,6 +144,18 @@ final class OpenFlowChannel extends ByteToMessageDecoder
   @Override
   public String getRemoteAddress() {
     return String.valueOf(channel.remoteAddress()).replace("/", "");
+  }
+
+  @Override
+  public @Nullable X509Certificate getCertificate() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls == null
+          ? null
+          : (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException _) {
+      return null;
+    }
   }
 
   @Override

@@ -1,0 +1,97 @@
+package org.netquorum.operations;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.netquorum.operations.CommandResult.runCommand;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.emulator.ClusterFile.EmulatorEntry;
+import org.netquorum.local.TestMembers;
+import org.netquorum.model.Member;
+
+/** One emulator presents one certificate for all five switches of its topology. */
+@Tag("cluster")
+@Timeout(600)
+class SwitchCertificateTest {
+  @TempDir Path directory;
+
+  @Test
+  void certificateAdmitsOnlyItsDpidsUntilItIsRevoked() throws Exception {
+    List<Member> members = TestMembers.createMembers(1, "east");
+    try (SecuredCluster cluster = new SecuredCluster(directory, members)) {
+      issueCertificate("stolen", "1,2");
+      cluster.startControllers(List.of("c1"));
+      cluster.waitUntilReady(List.of("c1"), cluster.operatorToken);
+      Path topology = Files.writeString(directory.resolve("topology.json"), TestCluster.TOPOLOGY);
+      cluster.runCommand("c1", cluster.operatorToken, "topology", "load", topology).assertSuccess();
+      NetquorumClient client = cluster.connect("c1", cluster.operatorToken);
+
+      startEmulator(cluster, members.getFirst(), "stolen");
+      waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 2);
+      for (int dpid = 3; dpid <= 5; dpid++) {
+        waitUntilLogged("\"CN=switch 1,O=netquorum\" does not name dpid " + dpid);
+      }
+      assertEquals(2, client.getStatus().getOwnedSwitchCount());
+
+      revokeCertificate("stolen/certificate.pem").assertSuccess();
+      waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 0);
+      waitUntilLogged("is revoked");
+
+      cluster.killProcesses(List.of("e1"));
+      issueCertificate("renewed", "1,2,3");
+      startEmulator(cluster, members.getFirst(), "renewed");
+      waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 3);
+
+      revokeCertificate("renewed/authority.pem").assertFailure("not of a switch");
+      cluster.initializeControllers(TestMembers.createMembers(1, "east"), "--add");
+      assertEquals(1, Files.readAllLines(directory.resolve("c2/revoked-switches.txt")).size());
+    }
+  }
+
+  private void issueCertificate(String name, String dpids) {
+    runCommand(
+            "switch-certificate",
+            "issue",
+            directory.resolve(name),
+            "--directory=" + directory,
+            "--dpid=" + dpids)
+        .assertSuccess();
+  }
+
+  private CommandResult revokeCertificate(String fileName) {
+    return runCommand(
+        "switch-certificate", "revoke", directory.resolve(fileName), "--directory=" + directory);
+  }
+
+  private void waitUntilLogged(String text) throws Exception {
+    waitUntil(() -> Files.readString(directory.resolve("c1.log")), log -> log.contains(text));
+  }
+
+  private void startEmulator(SecuredCluster cluster, Member member, String switchDirectory)
+      throws IOException {
+    String openflowAddress = member.host() + ":" + member.openflowPort();
+    int controlPort = TestMembers.createMembers(1, "east").getFirst().apiPort();
+    new ClusterFile(
+            List.of(
+                new ControllerEntry(
+                    "c1", "east", cluster.getUrl("c1").toString(), openflowAddress, 0, null)),
+            List.of(new EmulatorEntry("e1", "127.0.0.1:" + controlPort, null, 0)),
+            "topology.json",
+            null,
+            null,
+            null,
+            switchDirectory)
+        .write(directory);
+    cluster.startProcess("e1", List.of(), "emulator", "--directory", directory, "--id=e1");
+  }
+}

@@ -1,0 +1,17 @@
+# A certificate per switch
+
+**Problem.** All switches had one key. Whoever took it from one could claim any dpid, which suspends the real switch as a duplicate, and the only remedy was a new authority.
+
+**Binding.** The dpids are URIs among the subject alternative names. The first design had one dpid in the common name, but Open vSwitch has one TLS identity for all bridges of a host.
+The check comes with the features reply, before the session sees it, so a refused connection never reaches the duplicate detection.
+
+| Revocation | For | Against |
+|---|---|---|
+| The key's hash as an attribute in the inventory | One write reaches all controllers | A controller with an old or empty disk accepts switches before it has caught up. A restored backup would pin keys of the old authority |
+| A CRL in the trust manager | Standard | Closes no open connection, expires, and needs the key of each issuer |
+| **A file of key hashes, read every 5 s** | Works without a quorum and with other authorities, like `revoked.json` for controllers | The operator copies it to each host, and nothing reports a host that lacks it |
+
+The file has hashes of keys, since an ECDSA signature (r, s) can be rewritten as (r, -s), which changes the certificate's fingerprint. An open connection is checked again at its next message after the list has grown;
+otherwise a message costs one volatile read.
+
+`init` still writes the shared certificate: the documented scripts of earlier releases copy it, and an emulator process runs thousands of switches. The deployment guide no longer distributes it, so it is as exposed as the signing key beside it.
