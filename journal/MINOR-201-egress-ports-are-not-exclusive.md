@@ -11,7 +11,7 @@ Fixed. Both cases were seen on real Open vSwitch.
 A service label per Ethernet service would end case 2, at one rule each. Case 1 needs an index of the egress ports in admission.
 
 **Fix.** One invariant in admission covers both cases: two directions whose egresses share a switch, a port and a VLAN conflict if either is Ethernet, and a released direction counts for as long as it has a path.
-The objection to case 2 was wrong. A dead site has its links down, so a gate frees the old paths within a second, and the port can move. Only a site that forwards without a control connection blocks the port, and then its frames really arrive.
+The objection to case 2 was wrong. A dead site has its links down, so a gate frees the old paths, and the port can move. Only a site that forwards without a control connection blocks the port, and then its frames really arrive.
 A label per service would not have fixed case 1, and costs a rule for each service.
 
 A release with `wait_for: COMMITTED`, followed at once by a new service on that port, would have been refused. The leader therefore defers such a reserve for up to 1 s.

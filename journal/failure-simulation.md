@@ -5,7 +5,7 @@ and preempts nothing, because the old paths still work.
 
 `FailureSimulator` therefore drives the same parts (`PathPlanner.planRestoration`, `PathRules.moveRecord`, `PreemptiveSearch`, `VictimSelector`) towards the end state of a real restoration:
 
-- Records go by priority. Each decision is confirmed at once, which frees the old path, as it is freed within a second of a real failure.
+- Records go by priority. Each decision is confirmed at once, which frees the old path, as the real confirmations soon do.
 - A record without a path may preempt. Its victims go `DOWN` and join the queue, so they can move elsewhere.
 - The records that went `DOWN` get a second search, as the real retries give them, since later ones have freed bandwidth.
 
@@ -13,3 +13,5 @@ Running whole controllers in virtual time would be exact, but needs the simulato
 
 Real controllers restore their shares concurrently, so among equal priorities they may choose other winners. A stale link counts as unusable; refusing with `STALE_VIEW`, as a removal does, would make the call useless
 in a large network that always has some unreachable switch, so the reply has `uncertain_count`. The loss of only a standby path is not reported.
+
+**Cost.** One controller with its emulator on 3 shared cores, 3,000 switches and 60,000 reservations, timed over HTTP: the busiest switch (21,683 paths) took 0.90, 0.80 and 0.75 s, about 37 us per path. An edge switch with one path took 6 ms.

@@ -34,3 +34,5 @@ The proposal carries the caller's `Grant`. A token never changes, and the leader
 - `Authorizer` has an allowlist for named tenants, so a new method is closed to them until someone has applied the grant in it.
 
 Revisions, page tokens and `max_bandwidth_mbps` still tell a tenant roughly how busy the cluster and a path are.
+
+**Cost.** With 60,000 reservations of one tenant, on one controller and 3 shared cores, a page of 100 took 17 ms over HTTP, and the empty listing of another tenant, which scans all slots, 7 to 18 ms (two requests each).

@@ -14,4 +14,6 @@ topology read of the source, so that a client can pass one token through all its
 Open vSwitch resets a meter's counters when it is modified, so a measurement starts again if the meter's id or rate has changed, or a counter has fallen. The interval comes from the meter's `duration`, which the connection's jitter does not affect.
 The rule must have the reservation's cookie; otherwise a new reservation could show the traffic of an earlier one with the same match.
 
+A read took 258 to 266 ms on a local cluster, with an `age_ms` of 1 to 4. On Open vSwitch, a stream above a meter of 1 Mbit/s reads as 1 Mbit/s within 25%, with drops (`DatapathContract`).
+
 The forwarding to the owner existed for `move-foreign-rules`, and became `OwnerCalls`.

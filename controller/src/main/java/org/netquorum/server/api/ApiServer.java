@@ -21,7 +21,6 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
-import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -227,14 +226,10 @@ public final class ApiServer implements AutoCloseable {
   }
 
   /** Adds what generic tools expect. It reveals only the schema and the readiness, to anyone. */
-  @SuppressWarnings("deprecation") // Many clients know only version v1alpha of reflection.
   private static void addStandardServices(
       ServerBuilder builder, Set<String> serviceNames, BooleanSupplier ready) {
     for (BindableService service :
-        List.of(
-            new HealthService(serviceNames, ready),
-            ProtoReflectionServiceV1.newInstance(),
-            ProtoReflectionService.newInstance())) {
+        List.of(new HealthService(serviceNames, ready), ProtoReflectionServiceV1.newInstance())) {
       builder.service(
           GrpcService.builder()
               .addService(service)
