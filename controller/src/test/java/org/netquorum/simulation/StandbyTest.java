@@ -265,7 +265,8 @@ class StandbyTest extends ThreeRouteFixture {
     call(
         ReservationServiceGrpc.getReleaseMethod(),
         ReleaseRequest.newBuilder().setId("winner").build());
-    deployment.getEvents().runFor(SETTLING_MILLIS);
+    // Only a periodic search finds the freed bandwidth.
+    deployment.getEvents().runFor(10_000 + SETTLING_MILLIS);
     assertEquals(3, listReservations().getFirst().getStandbyPathCount());
   }
 

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.Member;
@@ -317,7 +318,7 @@ public final class FailureScanner implements ReservationTable.Listener {
           .mapToObj(rank -> new Share(rank % share.count(), share.count()))
           .filter(other -> !other.equals(share) && findNextCandidate(other, 0) >= 0)
           .findFirst()
-          .ifPresent(other -> new Scan(other, suspectedRecords::add).submitTask());
+          .ifPresent(other -> new Scan(other, this::addSuspectedRecord).submitTask());
       return;
     }
     List<ReservationRecord> unchanged = new ArrayList<>();
@@ -331,6 +332,13 @@ public final class FailureScanner implements ReservationTable.Listener {
       unchanged.stream().filter(pathHealth::needsPath).forEach(sink::addAffected);
     }
     suspectedRecords.clear();
+  }
+
+  /** A record may lack a standby path for long, and all controllers would repeat its search. */
+  private void addSuspectedRecord(ReservationRecord record) {
+    if (pathHealth.selectAction(record).cause() != DecisionCause.PROTECTION) {
+      suspectedRecords.add(record);
+    }
   }
 
   /** One pass over the candidates of a share. */

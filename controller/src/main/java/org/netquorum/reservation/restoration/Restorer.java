@@ -68,7 +68,6 @@ public final class Restorer
   /** Above the longest time between two reports of one missing rule. */
   private static final long MISSING_RULE_TIMEOUT_NANOS = 3_500_000_000L;
 
-  private static final long PROTECTION_PERIOD_NANOS = 1_000_000_000L;
   private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
 
@@ -91,8 +90,7 @@ public final class Restorer
   /** Records whose standby path is missing or broken. */
   private final PlanningQueue unprotectedRecords;
 
-  /** The slots that have entered that queue in this period, and stay out of it until the next. */
-  private final BitSet protectionAttempts = new BitSet();
+  private final ProtectionRetries protectionRetries = new ProtectionRetries();
 
   /**
    * The slots of the next proposal of promotions, which wait for neither a search nor the window.
@@ -170,7 +168,11 @@ public final class Restorer
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
     scheduler.repeat(Reoptimizer.PERIOD_NANOS, this::selectReoptimizations);
-    scheduler.repeat(PROTECTION_PERIOD_NANOS, protectionAttempts::clear);
+    scheduler.repeat(
+        ProtectionRetries.PERIOD_NANOS,
+        () ->
+            protectionRetries.startPeriod(
+                pathHealth.getLinkStates().getChangeCount(), state.getInventory().getRevision()));
   }
 
   private boolean needsPrimaryPath(ReservationRecord record) {
@@ -206,8 +208,7 @@ public final class Restorer
           promotedSlots.add(slot);
         }
         case PROTECT -> {
-          if (!protectionAttempts.get(slot)) {
-            protectionAttempts.set(slot);
+          if (protectionRetries.tryStartAttempt(slot)) {
             unprotectedRecords.slots.addSlot(priority, group, slot);
           }
         }
@@ -508,7 +509,9 @@ public final class Restorer
     List<Restore.Change> changes = new ArrayList<>();
     for (Plan plan : plans) {
       RestorationAction action = pathHealth.selectAction(plan.record());
-      if (action.kind() == Kind.PROTECT && !plan.candidates().isEmpty()) {
+      if (action.cause() == DecisionCause.PROTECTION && plan.candidates().isEmpty()) {
+        protectionRetries.recordFailure(plan.record().slot());
+      } else if (action.kind() == Kind.PROTECT && !plan.candidates().isEmpty()) {
         changes.add(
             startChange(plan.record(), action)
                 .setChangesStandby(true)
@@ -620,6 +623,7 @@ public final class Restorer
 
   @Override
   public void onRecordChanged(RecordChange change) {
+    protectionRetries.onRecordChanged(change.getSlot());
     EncodedRecord after = change.getAfter();
     if (barrier.containsSlot(change.getSlot()) && !awaitsRestoration(change.getSlot())) {
       barrier.removeSlot(change.getSlot());
