@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Exclusions;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ResizeRequest;
@@ -33,6 +34,7 @@ class PriorityGrantTest extends ThreeRouteFixture {
         List.of(
             createEdit().setBandwidthMbps(1000),
             createEdit().setMaxDelayUs(9000),
+            createEdit().setProtection(Protection.STANDBY),
             createEdit().setExclude(Exclusions.newBuilder().addSwitches("y")))) {
       assertCallRefused(
           Reason.PERMISSION_DENIED,

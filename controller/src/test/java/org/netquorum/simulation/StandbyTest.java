@@ -23,6 +23,7 @@ import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.RerouteRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
@@ -248,6 +249,41 @@ class StandbyTest extends ThreeRouteFixture {
                 RemoveLinkRequest.newBuilder().setSwitch(switchId).setPort(2).build())
             .getMovedCount());
     assertSettledPaths(expected);
+  }
+
+  @Test
+  void inventoryChangesRespectTheStandbyAndReplaceItIfTheyBreakIt() {
+    startCluster();
+    watched.add(reserve(createProtected("r", 10, 10_000).setBidirectional(true).build()));
+    Topology.Builder topology = deployment.getSettings().topology().toBuilder();
+    topology.getLinksBuilder(FIRST_LINK_OF_Y).setCapacityMbps(9);
+    assertCallRefused(
+        Reason.NO_CAPACITY,
+        "\"r\"",
+        InventoryServiceGrpc.getLoadTopologyMethod(),
+        topology.build());
+    topology.getLinksBuilder(FIRST_LINK_OF_Y).setCapacityMbps(10).setDelayUs(9000);
+    call(InventoryServiceGrpc.getLoadTopologyMethod(), topology.build());
+    assertSettledPaths("axb+azb");
+    call(
+        InventoryServiceGrpc.getRemoveSwitchMethod(),
+        RemoveSwitchRequest.newBuilder().setId("z").build());
+    assertSettledPaths("axb");
+  }
+
+  @Test
+  void removalOfTheSourceFreesBothPaths() {
+    startCluster();
+    reserve(createProtected("r", 10, 10_000).setBidirectional(true).build());
+    deployment
+        .getDataPlane()
+        .setSwitchPowered(deployment.getDataPlane().getSwitchIndex("a"), false);
+    call(
+        InventoryServiceGrpc.getRemoveSwitchMethod(),
+        RemoveSwitchRequest.newBuilder().setId("a").setReleaseReservations(true).build());
+    deployment.getEvents().runFor(SETTLING_MILLIS);
+    assertEquals(
+        0, deployment.findLeader().orElseThrow().getAssembly().getReservations().getSlotLimit());
   }
 
   @ParameterizedTest
