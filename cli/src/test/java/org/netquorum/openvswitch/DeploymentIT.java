@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.netquorum.model.SentinelBudget;
 
 /**
  * Runs the commands of docs/deployment.md from the distribution archive, outside the checkout. Each
@@ -121,16 +120,19 @@ class DeploymentIT {
     assertEquals(143, controllers.get(owner).waitFor(), "SuccessExitStatus of the unit");
     network.sendDatagrams("h1", "198.51.100.2", 5000, 10);
     waitUntil(() -> network.countDatagrams("h2"), count -> count == 20);
+    List<String> sentinels = listSentinels();
     runClient("netquorum release r1");
     network.sendDatagrams("h1", "198.51.100.2", 5000, 10);
     assertEquals(20, network.countDatagrams("h2"), "a cached flow outlived the release");
-    // The sentinels grow only when they are used, so the confirmations came from them.
-    assertTrue(
-        network.runOfctl("dump-flows a").stream()
-                .filter(rule -> rule.contains(DiamondNetwork.SENTINEL_MATCH))
-                .count()
-            >= SentinelBudget.MIN_COUNT);
+    assertFalse(listSentinels().containsAll(sentinels), "the confirmation used no sentinel");
     assertFalse(network.runOfctl("dump-flows a").toString().contains("push_mpls"));
+  }
+
+  /** A sentinel that has expired is replaced by one with another cookie. */
+  private List<String> listSentinels() {
+    return network.runOfctl("--no-stats dump-flows a").stream()
+        .filter(rule -> rule.contains(DiamondNetwork.SENTINEL_MATCH))
+        .toList();
   }
 
   /** Two bridges between two hosts, and a management network for the other hosts. */
