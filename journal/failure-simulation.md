@@ -15,3 +15,6 @@ Real controllers restore their shares concurrently, so among equal priorities th
 in a large network that always has some unreachable switch, so the reply has `uncertain_count`. The loss of only a standby path is not reported.
 
 **Cost.** One controller with its emulator on 3 shared cores, 3,000 switches and 60,000 reservations, timed over HTTP: the busiest switch (21,683 paths) took 0.90, 0.80 and 0.75 s, about 37 us per path. An edge switch with one path took 6 ms.
+
+**Accuracy.** On that cluster, with three priorities, 10% standby paths and full links, the prediction for the busiest switch was 21,528 moved and 12 `DOWN`, in 1.2 s. The real failure, run once, moved 21,556 and took 17 `DOWN`:
+the same 12, and 5 victims of preemptions at priority 7. A first comparison seemed to miss 1,200, but had counted the reservations that were `DOWN` before the failure; the reply omits those.
