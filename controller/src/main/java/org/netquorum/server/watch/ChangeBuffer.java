@@ -1,5 +1,6 @@
 package org.netquorum.server.watch;
 
+import java.util.Collections;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * so the garbage collector need not copy them. State thread only.
  */
 final class ChangeBuffer<T> {
+  /** The cache of decoded changes has one entry per this many of the buffer. */
+  private static final int DECODED_DIVISOR = 128;
+
   /**
    * The changes after some index, complete through {@code throughIndex}. If {@code isPartial}, they
    * continue beyond that index, and end within an entry.
@@ -27,6 +31,11 @@ final class ChangeBuffer<T> {
    * offsets} holds their sequence numbers minus {@code startSequence}.
    */
   record Backlog(long afterIndex, long throughIndex, long startSequence, BitSet offsets) {}
+
+  private record Decoded<T>(long sequence, T change) {}
+
+  /** The recent changes of weight 1 that a watcher has read, for the other watchers. */
+  private final List<@Nullable Decoded<T>> decodedChanges;
 
   private final long[] indexes;
   private final int[][] cells;
@@ -49,6 +58,7 @@ final class ChangeBuffer<T> {
     this.maxBytes = maxBytes;
     this.decoder = decoder;
     this.weigher = weigher;
+    decodedChanges = new ArrayList<>(Collections.nCopies(Math.ceilDiv(capacity, DECODED_DIVISOR), null));
     indexes = new long[capacity];
     cells = new int[capacity][];
     Arrays.fill(cells, IntArrays.EMPTY_ARRAY);
@@ -109,7 +119,7 @@ final class ChangeBuffer<T> {
       if (weight >= 2 * targetWeight) {
         return new Batch<>(batch, afterIndex, true);
       }
-      batch.add(decoder.apply(cells[toPosition(sequence)]));
+      batch.add(decodeChange(sequence));
       weight += weigher.applyAsInt(batch.getLast());
       lastIndex = index;
     }
@@ -142,10 +152,23 @@ final class ChangeBuffer<T> {
       if (weight >= 2 * targetWeight) {
         return new Batch<>(batch, backlog.afterIndex(), true);
       }
-      batch.add(decoder.apply(cells[toPosition(backlog.startSequence() + offset)]));
+      batch.add(decodeChange(backlog.startSequence() + offset));
       weight += weigher.applyAsInt(batch.getLast());
     }
     return new Batch<>(batch, backlog.throughIndex(), false);
+  }
+
+  private T decodeChange(long sequence) {
+    int position = (int) (sequence % decodedChanges.size());
+    Decoded<T> decoded = decodedChanges.get(position);
+    if (decoded != null && decoded.sequence() == sequence) {
+      return decoded.change();
+    }
+    T change = decoder.apply(cells[toPosition(sequence)]);
+    if (weigher.applyAsInt(change) == 1) {
+      decodedChanges.set(position, new Decoded<>(sequence, change));
+    }
+    return change;
   }
 
   private long findSequenceAfter(long index) {

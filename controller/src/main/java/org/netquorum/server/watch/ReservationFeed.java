@@ -1,5 +1,7 @@
 package org.netquorum.server.watch;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,8 +31,13 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
    * The inventory may change before an event is sent, so it has the path's delay at its own log
    * index. It is encoded as the delay, followed by the record.
    */
-  record Change(ReservationRecord record, long delayMicros) {
+  record Change(
+      ReservationRecord record, long delayMicros, AtomicReference<@Nullable Encoding> lastEncoding) {
     private static final int RECORD_OFFSET = 2;
+
+    Change(ReservationRecord record, long delayMicros) {
+      this(record, delayMicros, new AtomicReference<>());
+    }
 
     static Change decode(int[] data) {
       return new Change(wrapRecord(data).decode(), RecordCodec.readLong(data, 0));
@@ -40,6 +47,12 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       return new EncodedRecord().wrap(data, RECORD_OFFSET);
     }
   }
+
+  /** The API form of a change for the watchers with {@code grant}, as of {@code createdNanos}. */
+  record Encoding(Grant grant, long createdNanos, Reservation reservation) {}
+
+  /** Watchers share an encoding for this long, so its faults are at most as old. */
+  private static final long ENCODING_LIFETIME_NANOS = 50_000_000L;
 
   /**
    * If an inventory change affects more reservations, watchers get the full state instead, which
@@ -53,6 +66,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   /** The characters of a description that fit in 1 KiB, even if JSON escapes them. */
   private static final int CHARACTERS_PER_WEIGHT = 128;
 
+  private final LongSupplier clock;
   private final ReservationTable table;
   private final LongSupplier positionOffset;
   private final BiFunction<ReservationView, Grant, Reservation> encoder;
@@ -65,6 +79,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       LongSupplier positionOffset,
       BiFunction<ReservationView, Grant, Reservation> encoder) {
     super(stateThread, log, table, StateClass.RESERVATION, Change::decode);
+    clock = stateThread::getNanos;
     this.table = table;
     this.positionOffset = positionOffset;
     this.encoder = encoder;
@@ -197,17 +212,26 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
         latest.put(record.id(), change);
       }
     }
-    latest
-        .values()
-        .forEach(change ->
-            events.addChanged(
-                encoder.apply(
-                    new ReservationView(
-                        change.record(),
-                        table.getInventory(),
-                        change.record().isConfirmed(),
-                        change.delayMicros()),
-                    grant)));
-    return events.build();
+    long nowNanos = clock.getAsLong();
+    latest.values().forEach(change -> events.addChanged(encodeChange(change, grant, nowNanos)));
+    ReservationEvents message = events.build();
+    // The message caches its size, which spares the API thread half of the serialization.
+    int _ = message.getSerializedSize();
+    return message;
+  }
+
+  private Reservation encodeChange(Change change, Grant grant, long nowNanos) {
+    Encoding encoding = change.lastEncoding().get();
+    if (encoding == null
+        || !encoding.grant().equals(grant)
+        || nowNanos - encoding.createdNanos() > ENCODING_LIFETIME_NANOS) {
+      ReservationRecord record = change.record();
+      var view =
+          new ReservationView(
+              record, table.getInventory(), record.isConfirmed(), change.delayMicros());
+      encoding = new Encoding(grant, nowNanos, encoder.apply(view, grant));
+      change.lastEncoding().set(encoding);
+    }
+    return encoding.reservation();
   }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.server.watch;
 
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -8,6 +9,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ChangeBufferTest {
+  @Test
+  void watchersShareADecodedChangeButNeverGetAnOlderOneFromTheCache() {
+    ChangeBuffer<List<Integer>> buffer =
+        new ChangeBuffer<>(4, 1000, data -> List.of(data[0]), _ -> 1);
+    for (int index = 1; index < 10; index++) {
+      buffer.allocateChange(index, 1)[0] = index;
+      List<Integer> change = buffer.readChanges(index - 1, 0, index, 9).changes().getFirst();
+      assertEquals(List.of(index), change);
+      assertSame(change, buffer.readChanges(index - 1, 0, index, 9).changes().getFirst());
+    }
+  }
+
   @Test
   void readsWholeVisibleEntriesAndReportsAGap() {
     ChangeBuffer<String> buffer =
