@@ -66,6 +66,19 @@ public final class ReservationIndex {
     slotsByDestination.forEachSlot(switchIndex, action);
   }
 
+  /**
+   * Visits at least the records with a path that starts on {@code link}, whose source is {@code
+   * switchIndex}. It may visit one twice. A core link has few of those among all its paths.
+   */
+  public void forEachStartingOnLink(int link, int switchIndex, IntConsumer action) {
+    if (countOnLink(link) <= countFromSwitch(switchIndex) + countToSwitch(switchIndex)) {
+      forEachOnLink(link, action);
+    } else {
+      forEachFromSwitch(switchIndex, action);
+      forEachToSwitch(switchIndex, action);
+    }
+  }
+
   public int countOnLink(int link) {
     return slotsByLink.getSize(link);
   }

@@ -80,8 +80,9 @@ final class GateDecider {
     Set<Integer> unclosedLinks = new TreeSet<>();
     state
         .getIndex()
-        .forEachOnLink(
+        .forEachStartingOnLink(
             firstLink,
+            inventory.getSource(firstLink),
             slot -> {
               EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
               for (int path = record.getFirstPath();

@@ -396,10 +396,16 @@ final class DecisionApplier {
     observer.onGatesChanged(gates);
   }
 
-  /** Applies {@link #removeStoppedPaths} to the records that cross {@code link}. */
+  /** Applies {@link #removeStoppedPaths} to the records that the gate of {@code link} can stop. */
   private void freeGatedPaths(int link, int unusedLink) {
     BitSet slots = new BitSet();
-    store.index.forEachOnLink(link, slots::set);
+    int source = state.getInventory().getSource(link);
+    // A gate stops a path that starts elsewhere only behind a removed switch.
+    if (state.getInventory().isSwitchRemoved(source)) {
+      store.index.forEachOnLink(link, slots::set);
+    } else {
+      store.index.forEachStartingOnLink(link, source, slots::set);
+    }
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       loadRecord(slot);
       if (removeStoppedPaths(unusedLink)) {

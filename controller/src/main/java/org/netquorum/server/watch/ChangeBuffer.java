@@ -1,10 +1,10 @@
 package org.netquorum.server.watch;
 
-import java.util.Collections;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,7 +58,8 @@ final class ChangeBuffer<T> {
     this.maxBytes = maxBytes;
     this.decoder = decoder;
     this.weigher = weigher;
-    decodedChanges = new ArrayList<>(Collections.nCopies(Math.ceilDiv(capacity, DECODED_DIVISOR), null));
+    decodedChanges =
+        new ArrayList<>(Collections.nCopies(Math.ceilDiv(capacity, DECODED_DIVISOR), null));
     indexes = new long[capacity];
     cells = new int[capacity][];
     Arrays.fill(cells, IntArrays.EMPTY_ARRAY);

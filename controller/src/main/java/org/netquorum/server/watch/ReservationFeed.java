@@ -1,15 +1,15 @@
 package org.netquorum.server.watch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.consensus.ReplicatedLog;
@@ -32,7 +32,9 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
    * index. It is encoded as the delay, followed by the record.
    */
   record Change(
-      ReservationRecord record, long delayMicros, AtomicReference<@Nullable Encoding> lastEncoding) {
+      ReservationRecord record,
+      long delayMicros,
+      AtomicReference<@Nullable Encoding> lastEncoding) {
     private static final int RECORD_OFFSET = 2;
 
     Change(ReservationRecord record, long delayMicros) {

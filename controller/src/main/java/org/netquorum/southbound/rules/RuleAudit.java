@@ -2,7 +2,6 @@ package org.netquorum.southbound.rules;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -80,10 +79,7 @@ public final class RuleAudit {
     // Foreign rules may share one cookie, which no page can divide.
     includesForeignRules = hasFewForeignRules || foreignAudit.hasCountChanged();
     unlistedRules = rules.collectInstalledRules();
-    int pageCount = 1;
-    while (pageCount < MAX_PAGE_COUNT && computeLargestPageSize(pageCount) > PAGE_RULE_COUNT) {
-      pageCount *= 2;
-    }
+    int pageCount = computePageCount();
     ArrayDeque<RulePage> pages =
         includesForeignRules && !hasFewForeignRules ? largePages : smallPages;
     for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
@@ -92,10 +88,23 @@ public final class RuleAudit {
     requestNextPage();
   }
 
-  private int computeLargestPageSize(int pageCount) {
-    int[] sizes = new int[pageCount];
-    unlistedRules.forEach(rule -> sizes[(int) (rule.createdRevision() % pageCount)]++);
-    return Arrays.stream(sizes).max().orElseThrow();
+  /** Returns the least power of two for which no page exceeds {@code PAGE_RULE_COUNT}. */
+  private int computePageCount() {
+    if (unlistedRules.size() <= PAGE_RULE_COUNT) {
+      return 1;
+    }
+    int[] sizes = new int[MAX_PAGE_COUNT];
+    unlistedRules.forEach(rule -> sizes[(int) (rule.createdRevision() % MAX_PAGE_COUNT)]++);
+    int pageCount = MAX_PAGE_COUNT;
+    for (; pageCount > 1; pageCount /= 2) {
+      for (int index = 0; index < pageCount / 2; index++) {
+        sizes[index] += sizes[index + pageCount / 2];
+        if (sizes[index] > PAGE_RULE_COUNT) {
+          return pageCount;
+        }
+      }
+    }
+    return pageCount;
   }
 
   private void requestNextPage() {
