@@ -389,7 +389,8 @@ class ReservationApiTest {
     Match.Builder match = Match.newBuilder().setInPort(10);
     client.reserve(createRequest("wide").setMatch(match).build());
     waitUntil(() -> getReservation("wide"), value -> isInstalledOn(value, "abc"));
-    emulators.setTableLimit("a", countStaticRules("a") + 1);
+    // The table must stay full when the owner deletes its surplus sentinels.
+    emulators.setTableLimit("a", 0);
     try {
       client.reserve(
           createRequest("narrow")
