@@ -22,6 +22,7 @@ public final class StartupTraining {
 
   private static final String BENCH_OPTIONS =
       "--preload=4000 --rate=1000 --warm-up=0 --timeout=3 --rule-limit=2000 --skip-audit"
+          + " --protected-share=0.1"
           + " --fail=500-1500=busiest-switch --fail=2000-3000=busiest-switch"
           + " --phase=duration=4 --phase=duration=1,flaps=2000 --phase=duration=2,rate=3000";
 
