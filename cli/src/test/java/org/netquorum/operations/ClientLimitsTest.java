@@ -73,7 +73,7 @@ import org.netquorum.model.Member;
 @Tag("cluster")
 class ClientLimitsTest {
   private static final int DESCRIPTOR_LIMIT = 512;
-  private static final int HEAP_MEBIBYTES = 236;
+  private static final int HEAP_MEBIBYTES = 253;
 
   private static TestCluster cluster;
   private static Member member;
