@@ -124,8 +124,52 @@ void main(String[] arguments) throws IOException {
   measureFilters();
   if (eventlessState != null) {
     measureEvents();
+  } else {
+    measureRestoration();
   }
   measureSnapshot();
+}
+
+/** Prints the median CPU time to apply a move off the busiest switch, and its confirmation. */
+void measureRestoration() {
+  Inventory inventory = state.getInventory();
+  confirmWrites(0);
+  applyBlocks();
+  double[] moveMicros = new double[4 * ROUND_COUNT];
+  double[] confirmationMicros = new double[moveMicros.length];
+  for (int round = 0; round < moveMicros.length; round++) {
+    int failed =
+        IntStream.range(0, inventory.getSwitchCount()).boxed().max(Comparator.comparingInt(this::countTransitPaths)).orElseThrow();
+    for (ReservationRecord record : state.findRecordsOnLinks(inventory.getOutgoingLinks(failed))) {
+      Demand demand = record.demand();
+      var query = new PathQuery(demand.source(), demand.destination(), 1_000_000, link -> inventory.getTarget(link) != failed);
+      if (demand.source() != failed
+          && finder.findPath(query, SequentialAdmission.ALL_LINKS_UP) instanceof PathResult.Found(int[] links)) {
+        confirmations.add(new Confirmation(record.slot(), writer.getSequence()));
+        writer.addMove(record.slot(), 1, List.of(labelPath(demand, links)), false);
+        leaderState.applyDecision(writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, 0, ORIGIN_ID, 0)), 0);
+        endBlockIfFull();
+      }
+    }
+    int moveCount = confirmations.size();
+    applyNanos = 0;
+    applyBlocks();
+    moveMicros[round] = applyNanos / 1e3 / moveCount;
+    applyNanos = 0;
+    confirmWrites(0);
+    applyBlocks();
+    confirmationMicros[round] = applyNanos / 1e3 / moveCount;
+  }
+  Arrays.sort(moveMicros);
+  Arrays.sort(confirmationMicros);
+  int middle = moveMicros.length / 2;
+  System.out.printf(" move_us=%.2f confirmation_us=%.2f", moveMicros[middle], confirmationMicros[middle]);
+}
+
+int countTransitPaths(int switchIndex) {
+  ReservationIndex index = state.getIndex();
+  return Arrays.stream(state.getInventory().getOutgoingLinks(switchIndex)).map(index::countOnLink).sum()
+      - index.countFromSwitch(switchIndex);
 }
 
 void measureEvents() {
@@ -156,9 +200,7 @@ void moveRecord(ReservationRecord record) {
   leaderState.applyDecision(writer.endDecision(new DecisionContext(DecisionCause.LINK_DOWN, record.slot() % 100, ORIGIN_ID, 0)), 0);
   writer.addConfirm(record.slot(), LegRole.FORWARD_PRIMARY, revision);
   leaderState.applyDecision(writer.endDecision(), 0);
-  if (writer.getDecisionCount() >= DECISIONS_PER_BLOCK) {
-    endBlock();
-  }
+  endBlockIfFull();
 }
 
 /** Prints the time of the state thread and of the worker in the last of 5 queries. */
@@ -261,11 +303,20 @@ void endWrite(int number, int slot) {
   writer.addRequestResult(ORIGIN_ID, requestId, 0, sequence - UNCONFIRMED_WRITE_COUNT, Outcome.APPLIED);
   leaderState.applyDecision(writer.endDecision(REQUEST_CONTEXT), 0);
   confirmations.add(new Confirmation(slot, sequence));
-  if (confirmations.size() > UNCONFIRMED_WRITE_COUNT) {
+  confirmWrites(UNCONFIRMED_WRITE_COUNT);
+  endBlockIfFull();
+}
+
+void confirmWrites(int remainingCount) {
+  while (confirmations.size() > remainingCount) {
     Confirmation oldest = confirmations.remove();
     writer.addConfirm(oldest.slot(), LegRole.FORWARD_PRIMARY, oldest.revision());
     leaderState.applyDecision(writer.endDecision(), 0);
+    endBlockIfFull();
   }
+}
+
+void endBlockIfFull() {
   if (writer.getDecisionCount() >= DECISIONS_PER_BLOCK) {
     endBlock();
   }

@@ -25,6 +25,7 @@ public final class BlockPrefetcher {
   private final RecordBuffer createdRecord = new RecordBuffer();
   private final EncodedRecord view = new EncodedRecord();
   private final IntArrayList revisedSlots = new IntArrayList();
+  private final IntArrayList resizedSlots = new IntArrayList();
   private final IntArrayList confirmedSlots = new IntArrayList();
   private final IntArrayList links = new IntArrayList();
 
@@ -102,11 +103,23 @@ public final class BlockPrefetcher {
     sum += history.prefetchEntries(historyKeys, idKeys);
     sum += store.linkLabels.prefetchCursors(labeledLinks);
     sum += store.prefetchRecords(revisedSlots) + store.prefetchRecords(confirmedSlots);
+    sum += store.prefetchRecords(resizedSlots);
+    for (int index = 0; index < resizedSlots.size(); index++) {
+      EncodedRecord record = store.viewRecord(resizedSlots.getInt(index), view);
+      if (record != null) {
+        collectLinks(record);
+      }
+    }
     for (int index = 0; index < revisedSlots.size(); index++) {
       EncodedRecord record = store.viewRecord(revisedSlots.getInt(index), view);
       if (record != null) {
         idHashes.add(record.hashId());
-        collectLinks(record, /* changesIndex= */ false);
+        collectLinks(record);
+        for (int path = record.getFirstPath();
+            path < record.getLength();
+            path = record.getNextPath(path)) {
+          collectRules(record, path);
+        }
       }
     }
     for (int index = 0; index < confirmedSlots.size(); index++) {
@@ -114,7 +127,8 @@ public final class BlockPrefetcher {
       // The first confirmation of an active record usually frees nothing.
       if (record != null
           && (record.getPhase() != Phase.ACTIVE || record.getConfirmedRevision() != 0)) {
-        collectLinks(record, record.getPhase() != Phase.ACTIVE || record.getPathCount() > 1);
+        collectLinks(record);
+        collectRetiringPaths(record);
       }
       if (record != null && record.getPhase() == Phase.RELEASED) {
         collectEndpoints(record);
@@ -135,6 +149,7 @@ public final class BlockPrefetcher {
     destinations.clear();
     endpointSlots.clear();
     revisedSlots.clear();
+    resizedSlots.clear();
     confirmedSlots.clear();
     links.clear();
     idHashes.clear();
@@ -166,7 +181,8 @@ public final class BlockPrefetcher {
         revisedSlots.add(reader.getSlot());
         collectNewLinks();
       }
-      case RESIZE, RELEASE, MARK_DOWN -> revisedSlots.add(reader.getSlot());
+      case RESIZE -> resizedSlots.add(reader.getSlot());
+      case RELEASE, MARK_DOWN -> revisedSlots.add(reader.getSlot());
       case CONFIRM -> confirmedSlots.add(reader.getSlot());
       case HISTORY_ENTRY -> {
         historyKeys.add(reader.getKey());
@@ -211,26 +227,39 @@ public final class BlockPrefetcher {
     ruleLabels.add(label);
   }
 
-  private void collectLinks(EncodedRecord record, boolean changesIndex) {
+  private void collectLinks(EncodedRecord record) {
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {
       for (int hop = 0; hop < record.getHopCount(path); hop++) {
         links.add(record.getLink(path, hop));
-        if (changesIndex) {
+      }
+    }
+  }
+
+  /** A confirmation changes neither the index entries nor the rules of the current paths. */
+  private void collectRetiringPaths(EncodedRecord record) {
+    for (int path = record.getFirstPath();
+        path < record.getLength();
+        path = record.getNextPath(path)) {
+      if (!record.isCurrentPath(path)) {
+        for (int hop = 0; hop < record.getHopCount(path); hop++) {
           indexedLinks.add(record.getLink(path, hop));
           linkSlots.add(record.getSlot());
         }
+        collectRules(record, path);
       }
-      if (record.hasSegments(path)) {
-        collectRule(record.getLink(path, 0), record.getLabel(path, 0));
-        if (record.getSplitHop(path) != 0) {
-          collectRule(
-              record.getLink(path, record.getSplitHop(path) - 1), record.getSecondLabel(path));
-        }
+    }
+  }
+
+  private void collectRules(EncodedRecord record, int path) {
+    if (record.hasSegments(path)) {
+      collectRule(record.getLink(path, 0), record.getLabel(path, 0));
+      if (record.getSplitHop(path) != 0) {
         collectRule(
-            record.getLink(path, record.getHopCount(path) - 1), record.getServiceLabel(path));
+            record.getLink(path, record.getSplitHop(path) - 1), record.getSecondLabel(path));
       }
+      collectRule(record.getLink(path, record.getHopCount(path) - 1), record.getServiceLabel(path));
     }
   }
 }
