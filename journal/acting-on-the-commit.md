@@ -21,3 +21,14 @@ The wait for W overlaps the installation. Listings, link reads and new watches n
 
 **Model.** `model/installation.pml` has 187,670 states, and finds a violation without each of four rules. It abstracts the log. It does not cover a confirmation that
 unconfirmed members commit while a replaced process still answers leased reads; by reasoning, such a read could show `COMMITTED` until that lease ends.
+
+**Result.** `AdaptiveQuorumTest`: 12 whole controllers in 4 regions 10 ms apart, 500 reads/s and 25 reserves/s, virtual time. Means in ms; the slow controllers have 150 ms of extra delay, from 3 s before the measurement.
+
+| | Read: majority | Policy | Installed: majority | Policy |
+|---|---|---|---|---|
+| Only the switches act on the commit | 20.6 | 0.63 | 81.1 | 94.6 |
+| And the reply needs only a committed confirmation | 20.6 | 0.63 | 82.2 | 79.5 |
+| The same with two slow controllers | 24.7 | 24.6 | 82.9 | 80.7 |
+
+The first change alone misses the target of 10%. With two slow controllers no raised W leaves slack, and the reads gain nothing. Restoration was not timed; it no longer depends on W.
+On 5 processes with WAN delays and W = 5, a history of reads, writes and a failed switch passed `check`. `benchmarks/adaptive-quorums` was not run again.

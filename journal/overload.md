@@ -112,3 +112,16 @@ The target of 500 ms is missed. The first 16,384 refusals are retried, the contr
 The client's thread was also saturated, and refused only 64 calls per turn; that is now 512.
 
 **Failed attempt.** Eight consecutive samples of a longer queue never occurred, because answers arrive in bursts. Decaying counts replaced them.
+
+## Measured again
+
+3 controllers with WAN delays, 300 switches, 20,000 reservations and `bench` on 4 cores of a busy host; the client is unchanged. One run per row.
+
+| Offered for 20 s | Successful requests/s | Time to a failure, p50 / p99 | `OUTCOME_UNKNOWN` |
+|---|---|---|---|
+| 9,000/s, from calm | 5,518 | 31 / 5,362 ms | 136 of 66,938 |
+| 13,000/s, after 21 s at 3,000 to 6,500/s | 6,205 | 7 / 1,390 ms | 158 of 132,422 |
+
+The lower rates of the second run completed fewer requests, since its JVMs were still compiling, so the best goodput is not known apart from these. The median meets the target of 500 ms; the onset does not.
+From calm, the first refusal reached a caller after 7 s, since bursts are queued and the first 16,384 refusals are retried. Ending those retries once every queue is overloaded would shorten that, and was not built:
+a cold cluster near its capacity looks the same for some seconds, and would then fail requests that it completes today.
