@@ -17,7 +17,7 @@ The other 28 cores were busy, and equal runs differ by a factor of two. Each ent
 | An embedded cluster, classes only | 122 / 263 | 2,099 / 4,633 | 782 / 1,730 |
 | **An embedded cluster, with its method profiles** | 89 / 177 | 1,557 / 3,287 | 1,026 / 2,382 |
 
-Only the calm latency is clear of the noise; the peak shows nothing. With profiles, a method goes from unprofiled fast code straight to the optimizing compiler, and lukewarm ones stay there, instead of running profiled code for minutes.
+Only the calm latency is clear of the noise; the peak shows nothing. A later run of the chosen variant, with a profiler and a whole test suite on the same cores, had 201 / 417, 1,772 / 4,420 and 1,346 / 2,947. With profiles, a method goes from unprofiled fast code straight to the optimizing compiler, and lukewarm ones stay there, instead of running profiled code for minutes.
 The fast compiler's share in the calm phase fell from 0.24 to 0.10 cores.
 
 **Cost.** A build takes about 30 s longer, the cache grows from 82 to 127 MB, and a controller's resident memory by 22 MB. It starts with a fifth less CPU time: 3.2 and 4.6 s instead of 4.0 and 5.1.

@@ -20,9 +20,9 @@ I expected a hot spot behind the step from 2.3 us in 0.3.0. There is none: it is
 
 | Cost | Share of its thread | Change |
 |---|---|---|
-| Testing the path of every overdue write, every 50 ms | 8% | The interval is a quarter of the write's age |
+| Testing the path of every overdue write, every 50 ms | 8% | The interval is a quarter of the age of the write; 6% remain |
 | Testing every awaited release for an unreachable ingress | 2% | No stream |
-| Scanning all awaited records every 20 ms for deferred refusals | 10% of admission | The period is 5 us per scanned record, from 20 to 200 ms |
+| Scanning all awaited records every 20 ms for deferred refusals | 10% of admission | The period is 10 us per scanned record, from 20 to 200 ms. With 5 us the share was still 9% |
 | Counting the uses of access ports | 2% | One flat table; a plain reservation marks a port only at its first use |
 | Removing and adding all links of a moved record | 4% in a failure | Only the links that differ. Confirmations and resizes prefetch only what they change |
 | Planning restorations in batches of 2 ms, each with two hand-offs and a proposal | | 20 ms while every search succeeds |

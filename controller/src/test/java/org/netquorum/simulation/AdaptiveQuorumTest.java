@@ -52,7 +52,9 @@ class AdaptiveQuorumTest {
               .setWriteQuorum(MEMBER_COUNT / 2 + 1)
               .setReadQuorum(MEMBER_COUNT / 2)
               .build();
-      deployment.retryCall(ALL_IDS, QuorumServiceGrpc.getSetQuorumMethod(), request).awaitResponse();
+      deployment
+          .retryCall(ALL_IDS, QuorumServiceGrpc.getSetQuorumMethod(), request)
+          .awaitResponse();
     }
     load.runLoad(500, WRITES_PER_SECOND);
     List<Long> readNanos = new ArrayList<>();

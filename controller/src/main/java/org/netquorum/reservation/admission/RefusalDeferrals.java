@@ -39,7 +39,7 @@ final class RefusalDeferrals {
   private static final long RETRY_PERIOD_NANOS = RELEASE_TIMEOUT_NANOS / 50;
 
   /** The period per scanned record, which keeps the scans of a backlog to a few percent. */
-  private static final long PERIOD_NANOS_PER_RECORD = 5000;
+  private static final long PERIOD_NANOS_PER_RECORD = 10_000;
 
   private static final int MAX_DEFERRED_COUNT = 4096;
   private static final long NO_RELEASE = Long.MAX_VALUE;
