@@ -109,7 +109,11 @@ final class ReadRound {
         && voters.hasCount(this::isLeased, _ -> getReadQuorum())) {
       return true;
     }
-    return widened && voters.hasCount(this::hasReply, QuorumRules::getMajority);
+    return widened && hasMajority();
+  }
+
+  private boolean hasMajority() {
+    return configuration.voters().hasCount(this::hasReply, QuorumRules::getMajority);
   }
 
   /** Returns what a complete round covers. */
@@ -117,7 +121,7 @@ final class ReadRound {
     int majority = QuorumRules.getMajority(configuration.getMemberCount());
     boolean intersectsMajority =
         (!configuration.isJoint() && getReadQuorum() + majority > configuration.getMemberCount())
-            || configuration.voters().hasCount(this::hasReply, QuorumRules::getMajority);
+            || hasMajority();
     return intersectsMajority ? ReadCoverage.COMMITTED : ReadCoverage.VISIBLE;
   }
 
