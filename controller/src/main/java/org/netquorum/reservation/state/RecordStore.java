@@ -302,10 +302,17 @@ final class RecordStore {
     return new ReservationCounts(slotsById.getSize(), size.getDownCount(), unconfirmedCount);
   }
 
-  /** Adds a record of a snapshot, whose label cursors must be loaded. */
+  /**
+   * Adds a record of a snapshot, without reading or changing {@link #index}. See {@link
+   * RecordLoader}.
+   */
   void loadRecord(EncodedRecord record) {
-    replaceRecord(record.getSlot(), null, record);
-    loadLabels(record);
+    replaceUnindexed(record.getSlot(), null, record);
+  }
+
+  /** Marks the labels of all records as used. The label cursors and the index must be complete. */
+  void loadAllLabels() {
+    usedSlots.stream().forEach(slot -> loadLabels(viewCandidate(slot)));
   }
 
   void skipLostLabels(long seed) {
@@ -314,7 +321,7 @@ final class RecordStore {
     sharedRules.skipLostLabels(LabelAllocator.computeSkippedCount(seed));
     lostLabels.requireListings();
     linkLabelUsage = new LabelUsage(FIRST_BINDING_LABEL);
-    usedSlots.stream().forEach(slot -> loadLabels(viewCandidate(slot)));
+    loadAllLabels();
   }
 
   private void loadLabels(EncodedRecord record) {
@@ -337,8 +344,13 @@ final class RecordStore {
    * allocates and releases the labels and the shared rules.
    */
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
-    records.setRecord(slot, after);
     index.replaceRecord(slot, before, after);
+    replaceUnindexed(slot, before, after);
+  }
+
+  private void replaceUnindexed(
+      int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    records.setRecord(slot, after);
     usedSlots.set(slot, after != null);
     awaitedSlots.set(slot, after != null && after.getAwaitedRevision() != 0);
 

@@ -648,12 +648,14 @@ public final class ReplicaState {
             header.getLastSequence(),
             Math.max(header.getInventoryRevision(), history.getLastSequence()));
     RecordBuffer record = new RecordBuffer();
+    RecordLoader loader = new RecordLoader(store);
     for (int count = header.getRecordCount(); count > 0; count--) {
       StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);
-      store.loadRecord(record.encode(WireValues.decodeRecord(stored)));
+      loader.addRecord(record.encode(WireValues.decodeRecord(stored)));
       maxSequence = Math.max(maxSequence, stored.getRevision());
     }
     events.readPages(header.getEvents(), coded);
+    loader.finishLoading();
     lastSequence.setRelease(maxSequence);
   }
 }
