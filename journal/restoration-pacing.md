@@ -167,3 +167,11 @@ they were 5.8, 7.2 and 7.4 s. So the change shows no gain for rings and mesh on 
 A restoration without a path searched three times: in the fresh view, by the last reports, and with all uncertain links up. A failed search depends only on the links that it
 tested, so the later two now run only if the first excluded an uncertain link. The first version of that change missed a view that is overdue for its staleness check
 after a pause, and could mark a reservation `DOWN` without waiting; a review found it. The effect on the restoration time was not measured by itself.
+
+## The window at national size
+
+With 100,000 switches on separate machines, a failure of 77,000 paths had 27,000 proposed within 250 ms, which is the initial burst, and the rest at about 20,000 per second. With a region dead as well, 111,000 went at 12,000 per second.
+State threads ran at a quarter of a core meanwhile. So the searches were fast, and the window was the limit: at a latency of about a second, it was late and held little more than its base of 4,096.
+
+The window protects two things. The switches work in parallel, so the base is now a quarter of their number, which lets a burst cover the 150,000 paths of that size; at the reference size it rises to 7,500.
+The leader is serial and sheds beyond 65,536 queued changes, so undecided changes have a limit of their own, 32,768. The effect on the time to restore, and on new requests, is not measured yet.

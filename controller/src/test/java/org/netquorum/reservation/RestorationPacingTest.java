@@ -45,6 +45,20 @@ class RestorationPacingTest {
   }
 
   @Test
+  void windowGrowsWithTheNumberOfSwitches() {
+    ScriptedCluster cluster = createLoadedCluster(30_000);
+    var topology = ScriptedCluster.createTopology("a b 100000 1", "a b 100000 2").toBuilder();
+    for (int dpid = 1000; topology.getNodesCount() < 18_000; dpid++) {
+      topology.addNodesBuilder().setId("s" + dpid).setDpid(dpid).setRegion("r");
+    }
+    cluster.await(cluster.loadTopology(topology.build()));
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    assertEquals(6 * 18_000 / 4, cluster.getBookedMbps(1));
+  }
+
+  @Test
   void confirmationsOpenTheWindow() {
     ScriptedCluster cluster = createLoadedCluster(30_000);
     cluster.setLinkState(0, LinkState.DOWN);

@@ -57,10 +57,16 @@ public final class Restorer
   private static final int BATCH_SIZE = 64;
 
   /**
-   * The sum of all controllers' base windows. A burst of them restores the paths of a spine at
-   * once.
+   * The least sum of all controllers' base windows. A burst of them restores the paths of a spine
+   * at once.
    */
-  private static final int CLUSTER_WINDOW_SIZE = 4096;
+  private static final int MIN_CLUSTER_WINDOW_SIZE = 4096;
+
+  /** Switches install in parallel, so the window of a large network grows with their number. */
+  private static final int SWITCHES_PER_WINDOW_SLOT = 4;
+
+  /** The undecided changes of all controllers. The leader is serial, and its queue is bounded. */
+  private static final int MAX_CLUSTER_PROPOSAL_COUNT = 32_768;
 
   /** Keeps an unreachable switch from occupying the window. */
   private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
@@ -155,9 +161,7 @@ public final class Restorer
             planner, Purpose.IMPROVEMENT, pathHealth::canReoptimize, this::proposeImprovements);
     scanner = createScanner.apply(this);
 
-    window =
-        new InFlightWindow(
-            () -> Math.ceilDiv(CLUSTER_WINDOW_SIZE, scanner.getLiveControllerCount()));
+    window = new InFlightWindow(this::computeBaseWindowSize);
     state.addListener(scanner);
 
     scheduler.repeat(
@@ -283,6 +287,20 @@ public final class Restorer
     return brokenRecords.slots.getSize() > BATCH_SIZE;
   }
 
+  private int computeBaseWindowSize() {
+    int switchCount = state.getInventory().getSwitchCount();
+    return Math.ceilDiv(
+        Math.max(MIN_CLUSTER_WINDOW_SIZE, switchCount / SWITCHES_PER_WINDOW_SLOT),
+        scanner.getLiveControllerCount());
+  }
+
+  /** Returns how many more changes may be proposed now. */
+  private int computeFreeCount() {
+    return Math.min(
+        window.getFreeCount(scheduler.getNanos()),
+        MAX_CLUSTER_PROPOSAL_COUNT / scanner.getLiveControllerCount() - proposalsBySlot.size());
+  }
+
   private void requestBatches() {
     brokenRecords.requestBatch();
     if (!brokenRecords.hasSlots()) {
@@ -331,7 +349,7 @@ public final class Restorer
     }
 
     void requestBatch() {
-      if (!isPlanning && hasAdmittedSlots() && window.getFreeCount(scheduler.getNanos()) > 0) {
+      if (!isPlanning && hasAdmittedSlots() && computeFreeCount() > 0) {
         isPlanning = true;
         scheduler.execute(this::submitBatch);
       }
@@ -348,7 +366,7 @@ public final class Restorer
     }
 
     private void submitBatch() {
-      int limit = Math.min(BATCH_SIZE, window.getFreeCount(scheduler.getNanos()));
+      int limit = Math.min(BATCH_SIZE, computeFreeCount());
       while (records.size() < limit && hasAdmittedSlots()) {
         int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
         ReservationRecord record = state.getRecord(slot);
@@ -615,6 +633,7 @@ public final class Restorer
       addAffected(record);
     } else if (isMoved) {
       installationsBySlot.putAndMoveToLast(slot, batch.proposalNanos);
+      requestBatches();
     } else {
       window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ isMarkedDown);
       requestBatches();
