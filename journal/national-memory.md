@@ -27,4 +27,6 @@ Transit rules are shared, and negligible. So the estimates were not too high: a 
 
 The rotation's own limit ignored the records of other owners' switches, and counted the replicated part of its own. It now subtracts the replicated state.
 
+With the 196 MiB of the event history, 48 heaps of 3 GiB are at the edge by calculation, and 24 of 4 GiB have room. On 48 machines at the national size, controllers had 2.1 to 2.7 GiB resident.
+
 The limit falls when members leave. A state above it keeps its paths, as after a reduction of the heap.

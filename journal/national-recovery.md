@@ -18,6 +18,21 @@ With all four, a wiped controller was ready in 13.2 s with 1,500 switches and a 
 
 The factor of two also guaranteed that a slow link finishes a transfer before its snapshot is replaced. So the shorter interval does not apply while a peer reads the snapshot.
 
+## Loading in parallel
+
+On 48 machines at 10,000 writes/s, a wiped controller still took 35 s, and restarted ones 23 to 33 s. The snapshot thread had used about 20 s of CPU, four times as much as here, and the state thread 5 s.
+A third of the load is parsing, a quarter the index, and the rest storing and booking. `RecordLoader` runs these as a pipeline on three threads. Labels follow in a last pass, since a wrapped scope reads the index.
+
+| Reading 208 MB with 1,298,000 records in a new JVM, alternately, ms | | | |
+|---|---|---|---|
+| One thread | 4,970 | 5,567 | 5,225 |
+| Three threads | 2,627 | 2,788 | 2,309 |
+
+The same wiped controller was ready in 16.1 s before and 12.8 s after, of which 6.5 s were the replay. On those machines that suggests about 25 s, which still misses the target of 15 s.
+Storing the record pages themselves would remove the parsing, but ties the snapshot format to the memory layout.
+
+`add-controller` took 10.3 s at this size, before the parallel load.
+
 ## Rejected
 
 - **A new snapshot for each wiped follower.** Writing it takes as long as replaying 50 MiB, and a plain restart gains nothing.

@@ -19,3 +19,10 @@ The buffer was already bounded by a 64th of the heap. Its count now follows from
 
 A load read is limited to 5,000 switches, and a national region has 12,500. A higher limit would put more than 10 MB of samples within the 500 ms bound, and poll the whole network for one caller.
 Load reads therefore have pages, each with its own age. The CLI adds the time since each page to the age that it prints.
+
+## Cost
+
+One watcher gets 1,300,000 reservations in 7 s, or 5.4 µs of controller time each: half to build the messages, and half to serialize them on an API thread. Eight at once, beside 2,000 requests/s on 5 saturated cores, had not finished after 70 s.
+
+Watchers with the same grant now share a decoded change, and its API form for 50 ms. I expected 1.6 µs per event. 21 watchers at 2,000 requests/s still cost 6 µs per event, probably because each message then has only 30 events, and the state thread is polled for each.
+There is no valid measurement without the sharing, so its gain is unproven. At 10,000 writes/s, 1,000 watchers of all reservations on 48 controllers would take up to 2.5 cores of each.
