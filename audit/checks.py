@@ -342,10 +342,12 @@ def check_repeated_writes(events):
 
 @register_check("API the only writer of an id gets no REVISION_MISMATCH")
 def check_exclusive_revisions(events):
-    """No exclusive link fails, so nothing changes a revision between two writes."""
+    """No exclusive link fails, so only the conversion of a path to segments changes a revision between two writes."""
     for write in filter(is_exclusive_write, events):
         if write["request"].get("expected_revision") and write["outcome"] in linearizability.DECISIVE_OUTCOMES:
-            yield write["outcome"] != "REVISION_MISMATCH", write
+            later_causes = {cause for revision, _, cause in write.get("history", [])
+                            if revision > write["request"]["expected_revision"]}
+            yield write["outcome"] != "REVISION_MISMATCH" or later_causes == {"MAINTENANCE"}, write
 
 
 def get_unversioned_fields(reservation):

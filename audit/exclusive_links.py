@@ -6,7 +6,7 @@ import itertools
 import random
 
 import watches
-from client import get_time
+from client import get_time, wait_until
 from linearizability import DECISIVE_OUTCOMES
 
 PREFIX = "exclusive-"
@@ -88,11 +88,20 @@ class ExclusiveWriter:
                 op, self.choose_url(), reservation_id, request, exclusive=True, first_start=first_start, **fields)
             if event["outcome"] == "OK":
                 self.successful_writes.append(event)
+            if event["outcome"] == "REVISION_MISMATCH":
+                event["history"] = self.read_history(reservation_id)
             if event["outcome"] in DECISIVE_OUTCOMES:
                 return event
             if self.stopped.wait(0.05):
                 raise WorkloadStopped
             request = {**request, "retry_age_ms": get_age_ms(event)}
+
+    def read_history(self, reservation_id):
+        """Returns the revision, kind and cause of the last events of the id."""
+        events = wait_until(lambda: self.recorder.read_path(
+            "events", self.choose_url(), f"/v1/reservations/{reservation_id}/history",
+            {"newest_first": "true", "page_size": 4})["reply"].get("events"), 60)
+        return [[event["revision"], event["kind"], event["cause"]] for event in events or []]
 
     def repeat_write(self, write):
         return self.recorder.call_reservation(

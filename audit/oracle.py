@@ -3,6 +3,7 @@
 import time
 
 import network
+from client import wait_until
 
 ALTERNATIVE_SPARE_FRACTION = 0.02  # "Races" in docs/architecture.md
 
@@ -12,6 +13,7 @@ class PathOracle:
 
     A controller searches its local replica. That may lack the writes since its last write or link
     read, so the oracle keeps every state of the bookings, and the oldest that each controller can have.
+    The controllers may return a path to a better route at any time. A difference is excused only by such an event.
     """
 
     def __init__(self, probes):
@@ -22,6 +24,7 @@ class PathOracle:
         self.held = {}
         self.states = [[]]  # Each is a list of the reservations that are booked.
         self.oldest_state_indexes = dict.fromkeys(self.recorder.urls, 0)
+        self.known_return_count = 0
 
     def run_requests(self):
         for step in range(150):
@@ -41,8 +44,27 @@ class PathOracle:
             self.states.append(list(self.held.values()))
             self.oldest_state_indexes[url] = len(self.states) - 1
             read = self.probes.call_reservation("get", reservation_id)
-            self.probes.expect_equal("a read on any controller returns the last write",
-                                     read["reply"] if read["outcome"] == "OK" else None, self.held.get(reservation_id))
+            actual = read["reply"] if read["outcome"] == "OK" else None
+            if actual == self.held.get(reservation_id) or not self.load_returned_paths():
+                self.probes.expect_equal("a read on any controller returns the last write", actual, self.held.get(reservation_id))
+
+    def load_returned_paths(self):
+        """Returns whether paths have returned to better routes since the last call. If so, reads the reservations again."""
+        url = self.recorder.urls[0]
+        events = self.recorder.read_path("events", url, "/v1/events", {"cause": "REOPTIMIZATION", "page_size": 1000})["reply"]["events"]
+        if len(events) == self.known_return_count:
+            return False
+        self.known_return_count = len(events)
+
+        def read_installed_reservations():
+            listed = self.recorder.list_reservations(lambda: url, 1000)["reply"]["reservations"]
+            self.states.append([*self.held.values(), *listed])  # Before the old paths are retired.
+            self.held = {each["id"]: each for each in listed}
+            return all(each["state"] == "INSTALLED" for each in listed)
+
+        self.probes.expect_equal("returned paths are installed", wait_until(read_installed_reservations, 60), True)
+        self.states.append(list(self.held.values()))
+        return True
 
     def set_link_state(self, state):
         link = self.probes.cluster.topology["links"][0]
@@ -96,6 +118,8 @@ class PathOracle:
                 actual[2] in replica_delays):
             print(f"note: delay_us {actual[2]}, not {fitting_us}; the delays that {url} may have found: {replica_delays}")
             expected[2] = actual[2]
+        if actual != expected and self.load_returned_paths():
+            return
         self.probes.expect_equal("the outcome and delay equal the oracle's", actual, expected, [event, replica_delays])
         if event["outcome"] == "OK":
             self.held[reservation_id] = event["reply"]

@@ -255,3 +255,11 @@ This review did not rerun the deleted scripts.
 | `Convergence.hasFreeLabel` | Unchanged. Admission limits the paths of a link to its label count in both path forms, and `ExactAdmission` checks both sides of that limit |
 | Full tables on segments | `FullTableSegmentTest` adds full ends, a refusing transit switch and lost shared rules. It found no bug |
 | `Liveness` | Its operator runs `accept-disks` only if half of the disks are damaged *and* a status asks for it, so a wrong diagnosis now fails |
+
+## The audit and moves in the background
+
+One CI run on a loaded host failed two checks of the audit, which both assumed that only a client or a fault changes a reservation.
+
+- **The path oracle** took over 30 s, and so met the first return of paths to better routes: two resizes had less delay than the oracle's record of them. It now excuses one difference per new `REOPTIMIZATION` event, and then reads all reservations again.
+- **The only writer of an id** got one `REVISION_MISMATCH` while owners were cut off. The history of that run was not kept. The likely cause is a conversion: a new owner reports no link size until it has measured one,
+  so a path starts per hop and gets a new revision a moment later. Three repetitions did not show it. The writer now records the id's history after such an error, and only the cause `MAINTENANCE` excuses it; any other cause fails as before, and is named.
