@@ -84,7 +84,7 @@ The rest of the time the threads wait: until 120 ms for the report of the failur
 
 ### What else the run showed
 
-- In the partition, 4.6% of the requests failed, nearly all with `STALE_VIEW`. 8,750 switches had connections only to the minority; they redial at random, and came over in rounds during the whole 12 s. The 3,500 with a standby in the majority went to four controllers, and took 2.0 to 3.3 s.
+- In the partition, 4.6% of the requests failed, 84% of those with `STALE_VIEW`. 8,750 switches had connections only to the minority; they redial at random, and came over in rounds during the whole 12 s. The 3,500 with a standby in the majority went to four controllers, and took 2.0 to 3.3 s.
 - `check` passed on 920,000 calls, but the final audit gave up: paths were still returning to better routes. Its timeout of 60 s was below the two minutes that a return may take, and is now 240 s.
 - 4,628 of 51,718 paths counted as "repaired first". The controllers moved 51,117, and the stage logs show a detection for only 47,000, so `bench` probably counted paths that the storm had already moved off the second spine. That is not confirmed.
 - **The national size did not start.** After 520 s the switches were not all reconciled, and the timeout that ended the run also lost its logs. By the figures above, echoes and tunnels alone would fill the emulators' hosts.
@@ -92,3 +92,47 @@ The rest of the time the threads wait: until 120 ms for the report of the failur
 ## The second question
 
 Does the national size start with twice the emulator hosts, and without the starved machines? And how long does a switchover take across the real delays?
+
+## Second table: bf3bf994, one run each
+
+13 machines with 6 cores per region. The two that lost the most time in a probe of 12 s were left out, 4 run emulators, 6 controllers and one the load. The first attempt ended in [CRASH-320](CRASH-320-aot-cache-holds-machine-code.md).
+The probe removed the worst machines only: in each phase some machine still lost 1.3 to 3.8 cores, the leader among them. All three histories passed `check`, without the final audit.
+
+| Job, p50 / p99 of the worst region in ms | Reference, seed 4403 | 10% protected and no rule limit, seed 4404 | National, seed 4402 | Limit |
+|---|---|---|---|---|
+| Install, calm | 129 / 180 | 136 / 196 | 147 / 347 | 114 |
+| Install at 10,000 writes/s | 233 / 466, as warm-up | | 164 / 1,268 | 114 |
+| Install at 20,000 writes/s | 1,447 / 2,902 | | | 114 |
+| Install in the storm | 222 / 1,184 | | | 114 |
+| Switchover | | 38 / 96 and 40 / 91 | | 46 |
+| Restore | 700 / 1,595; 25,000 paths | 958 / 3,764 and 767 / 1,850 | 1,974 / 13,771; 76,000 paths | p99: 1,360; 95; 7,800 for the last path |
+| Restore while the leader's region dies | | | 6,824 / 12,747; 110,000 paths | |
+
+Ms from the failure; paths 50 / 90 / 99%, then controllers 50% / 90% / last:
+
+| Until | Reference | Protected, second failure | National | National with a dead region |
+|---|---|---|---|---|
+| Detected | 208 / 223 / 234; 224 / 241 / 248 | 56 / 71 / 86; 72 / 86 / 101 | 170 / 211 / 314; 213 / 242 / 1,331 | 122 / 488 / 756; 685 / 1,118 / 7,709 |
+| Proposed | 227 / 259 / 761; 739 / 779 / 838 | 64 / 83 / 197; 87 / 413 / 445 | 857 / 2,515 / 4,183; 2,577 / 3,069 / 4,304 | 3,742 / 7,590 / 9,486; 9,096 / 9,694 / 9,952 |
+| Applied | 737 / 954 / 1,398; 1,043 / 1,269 / 1,552 | 582 / 1,007 / 1,676; 1,154 / 1,716 / 1,905 | 1,131 / 2,662 / 4,303; 4,274 / 4,363 / 7,105 | 4,636 / 8,387 / 9,615; 9,769 / 10,034 / 10,054 |
+| Ingress written | 817 / 1,261 / 1,754; 1,163 / 1,661 / 7,272 | 684 / 1,143 / 1,852; 1,553 / 1,867 / 2,009 | 1,976 / 3,299 / 13,861; 4,308 / 15,291 / 15,797 | 6,657 / 10,801 / 12,764; 12,179 / 13,293 / 20,579 |
+
+Cores until 90% of the controllers had written their rules, as running / of that in the kernel / waiting for a core:
+
+| Threads | Reference | Protected, second failure | National |
+|---|---|---|---|
+| State, mean | 0.34 / 0.03 / 0.06 | 0.39 / 0.03 / 0.06 | 0.21 / 0.02 / 0.05 |
+| Consensus, mean | 0.15 / 0.04 / 0.07 | 0.14 / 0.04 / 0.07 | 0.17 / 0.05 / 0.07 |
+| Admission on the leader, running / waiting | 0.44 / 0.30 | 0.62 / 0.28 | 0.29 / 0.13 |
+| The busiest host, of 6; the mean; its disk wait | 4.2; 2.6; 0.07 | 5.1; 2.7; 0.06 | 3.5; 2.4; 0.10 |
+
+### What stands in the way
+
+- **The leader's machine is the one that fills.** With protection, 25,000 moves were proposed within 200 ms, and decided at about 23,000 a second, by a thread that ran or waited for a core 90% of the time. That is twice the time per path of the first table; the share of the new features and of the slower machine is unknown.
+  At the peak, the leader lost 2.3 cores to other tenants, was found degraded, and handed over to a controller whose admission code was still interpreted. That one used 4.8 of 6 cores, 1.1 of them to compile and 0.4 for its own switches, and commits took 1 s for the rest of the phase.
+  The next steps are a leader without switches, and less work per decision on its one thread.
+- **At the national size the machines waited for the restorer's window**, which let 27,000 paths through and then 12,000 to 20,000 a second. It now grows with the number of switches.
+- **One transit switch sets the national tail.** It received 15,450 rules, 7.7 s at 2,000 a second. My explanation, not checked: paths split at the spine, so the spine that replaces the failed one needs a rule for each egress behind it.
+  A split point that depends on the switches' backlogs would spread those. The busiest ingress had 5,778 changes.
+- A restarted controller was ready after 23 to 33 s at the national size, and a wiped one after 35 s. Controllers held 2.1 to 2.7 GiB.
+- 2.7% of the requests failed in the partition.
