@@ -14,10 +14,10 @@ import org.netquorum.topologyfile.TopologyGenerator;
 // and restores them. All variants but the last get the same paths. A floor is the time that the switches need
 // for their changes at 2,000 per second, in the order of the restorations.
 //
-//   java -Xmx4g -cp 'build/lib/*' benchmarks/SegmentSharing.java SHAPE ZIPF_EXPONENT SEED
+//   java -Xmx4g [-Dswitches=N -Dreservations=N] -cp 'build/lib/*' benchmarks/SegmentSharing.java SHAPE ZIPF_EXPONENT SEED
 
-static final int SWITCH_COUNT = 30_000;
-static final int RESERVATION_COUNT = 200_000;
+static final int SWITCH_COUNT = Integer.getInteger("switches", 30_000);
+static final int RESERVATION_COUNT = Integer.getInteger("reservations", 200_000);
 static final int CHUNK_BYTES = 128 << 10;
 static final double MILLIS_PER_CHANGE = 0.5;
 static final int BETWEENNESS_SAMPLE_COUNT = 200_000;

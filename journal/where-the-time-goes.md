@@ -105,7 +105,7 @@ The probe removed the worst machines only: in each phase some machine still lost
 | Install at 20,000 writes/s | 1,447 / 2,902 | | | 114 |
 | Install in the storm | 222 / 1,184 | | | 114 |
 | Switchover | | 38 / 96 and 40 / 91 | | 46 |
-| Restore | 700 / 1,595; 25,000 paths | 958 / 3,764 and 767 / 1,850 | 1,974 / 13,771; 76,000 paths | p99: 1,360; 95; 7,800 for the last path |
+| Restore | 700 / 1,595; 25,000 paths | 958 / 3,764 and 767 / 1,850 | 1,974 / 13,771; 76,000 paths | p99: 1,360; 95; 2,070 |
 | Restore while the leader's region dies | | | 6,824 / 12,747; 110,000 paths | |
 
 Ms from the failure; paths 50 / 90 / 99%, then controllers 50% / 90% / last:
@@ -132,7 +132,8 @@ Cores until 90% of the controllers had written their rules, as running / of that
   At the peak, the leader lost 2.3 cores to other tenants, was found degraded, and handed over to a controller whose admission code was still interpreted. That one used 4.8 of 6 cores, 1.1 of them to compile and 0.4 for its own switches, and commits took 1 s for the rest of the phase.
   The next steps are a leader without switches, and less work per decision on its one thread.
 - **At the national size the machines waited for the restorer's window**, which let 27,000 paths through and then 12,000 to 20,000 a second. It now grows with the number of switches.
-- **One transit switch sets the national tail.** It received 15,450 rules, 7.7 s at 2,000 a second. My explanation, not checked: paths split at the spine, so the spine that replaces the failed one needs a rule for each egress behind it.
-  A split point that depends on the switches' backlogs would spread those. The busiest ingress had 5,778 changes.
+- **Two slower machines set the national tail.** 3.4% of the paths waited 6 to 15 s for the confirmations of other switches. Two controllers that own spines had lost about 3 of their 6 cores, and their feeds were stale in every second reading; one of them applied the moves 3 s late. They kept their switches throughout.
+  My first guess was one transit switch, for which the report gave 15,450 rules, or 7.7 s. That figure is a sum over eight load generators, which count the same shared rules. Offline, with `SegmentSharing` at this size and seed, the busiest spine gets 2,275 rules, or 1.1 s.
+  A split at a quarter of the highest degree would lower that to 0.85 s, for twice the additions and 12% more rules, and was not taken. The busiest ingress matters more: 5,778 changes in this run, and a p99 of 4.8 s offline.
 - A restarted controller was ready after 23 to 33 s at the national size, and a wiped one after 35 s. Controllers held 2.1 to 2.7 GiB.
 - 2.7% of the requests failed in the partition.
