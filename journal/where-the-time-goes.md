@@ -132,7 +132,7 @@ Cores until 90% of the controllers had written their rules, as running / of that
   At the peak, the leader lost 2.3 cores to other tenants, was found degraded, and handed over to a controller whose admission code was still interpreted. That one used 4.8 of 6 cores, 1.1 of them to compile and 0.4 for its own switches, and commits took 1 s for the rest of the phase.
   The next steps are a leader without switches, and less work per decision on its one thread.
 - **At the national size the machines waited for the restorer's window**, which let 27,000 paths through and then 12,000 to 20,000 a second. It now grows with the number of switches.
-- **Two slower machines set the national tail.** 3.4% of the paths waited 6 to 15 s for the confirmations of other switches. Two controllers that own spines had lost about 3 of their 6 cores, and their feeds were stale in every second reading; one of them applied the moves 3 s late. They kept their switches throughout.
+- **Two slower machines set the national tail.** 3.4% of the paths waited 6 to 15 s for the confirmations of other switches. Two controllers that own spines had lost about 3 of their 6 cores, and their feeds were stale in every second reading; one of them applied the moves 3 s late. They had been degraded for 10 to 20 s shortly before, but not in this phase: the detector watches the consensus thread, and a stale feed does not count.
   My first guess was one transit switch, for which the report gave 15,450 rules, or 7.7 s. That figure is a sum over eight load generators, which count the same shared rules. Offline, with `SegmentSharing` at this size and seed, the busiest spine gets 2,275 rules, or 1.1 s.
   A split at a quarter of the highest degree would lower that to 0.85 s, for twice the additions and 12% more rules, and was not taken. The busiest ingress matters more: 5,778 changes in this run, and a p99 of 4.8 s offline.
 - A restarted controller was ready after 23 to 33 s at the national size, and a wiped one after 35 s. Controllers held 2.1 to 2.7 GiB.
