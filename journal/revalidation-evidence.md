@@ -17,7 +17,7 @@ The source leaves three ways in which a round can miss a flow (a concurrent chan
 
 **Batching.** One sequence at a time would make a busy ingress wait for the running sequence and then its own: up to four rounds. One sequence per batch would need sentinels and commands in proportion to the rate.
 Instead there is one chain of expiries, and each advances every task that waited at its request. An expiry also implies a loop end, so the deletion only saves a round, and is skipped when the table has no free entry.
-A busy switch gets two commands per round, and two per loop end at most every 10 ms. Sending the deletion with the change itself would save one round trip to the switch, but ties the sequence to the reconciler's batches. Owners are in the switch's region, so I left it.
+A busy switch gets two commands per round, and two per loop end at most every 10 ms. Sending the deletion with the change itself would save one round trip to the switch, but ties the sequence to the reconciler's batches. Owners are in the switch's region, so I left it; it was [built later](switch-thread-cost.md) for the CPU time.
 
 **How many sentinels.** An expiry destroys the age, and I found no standard command that keeps it: a modification cannot set a timeout, and a hard timeout restarts with each addition. So a switch confirms at most half its sentinels per second.
 
