@@ -19,7 +19,7 @@ The tail of the storm is its first 4 s. Its links break about a third of all pat
 | Young collections | 45 to 70 ms, every 0.4 s |
 | Age of the oldest feed, which is 330 ms when calm | 620 to 1,280 ms |
 
-So the view is stale, a write sleeps through a backoff of 100 ms plus half its age, gets `STALE_VIEW` after 1.5 s, and is retried by its client. Most of the tail precedes the commit.
+The waiting times are from a run that already had the first four changes below. The view is stale, a write sleeps through a backoff of 100 ms plus half its age, gets `STALE_VIEW` after 1.5 s, and is retried by its client. Most of the tail precedes the commit.
 
 **The floor.** An echo costs about 50 us on both ends together, 27 of them in the kernel, and three TCP segments. The acknowledgement cannot ride on the next echo, since the period exceeds the longest delay of one.
 Netty takes about 12% of a controller's calm switch thread, and the checks of each probe about 5%. The idle cost is thus within a factor of two of the kernel's alone, and only fewer probes would lower it much.
