@@ -36,3 +36,20 @@ The proposal carries the caller's `Grant`. A token never changes, and the leader
 Revisions, page tokens and `max_bandwidth_mbps` still tell a tenant roughly how busy the cluster and a path are.
 
 **Cost.** With 60,000 reservations of one tenant, on one controller and 3 shared cores, a page of 100 took 17 ms over HTTP, and the empty listing of another tenant, which scans all slots, 7 to 18 ms (two requests each).
+
+## Leaks and wrong answers of the first version
+
+A script with one token per tenant found each of these twice on a local TLS cluster. `TenantTest` and `TenantClusterTest` cover them.
+
+| Id | Effect | Cause and fix |
+|---|---|---|
+| LEAK-340, LEAK-341 | A token of `default` read ids such as `red:secret` in `remaining_ids` of a drain, and in the status while a path exceeded its delay | The allowlist closes methods only to named tenants, so nobody had applied the grant in these two. Both now filter the ids. A drain keeps its total, since 0 means that the link can be unplugged |
+| WRONG-342 | A reservation grew from 10 to 500 Mbit/s at an endpoint that its tenant had lost | A resize checked only the quota |
+| LEAK-343 | A tenant read the events of a deleted tenant of its name, and its released ids in a watch that resumed at an old index | A tenant now stores the sequence of its creation, and its tokens read no lower revision. The `TENANT_ADDED` event cannot be that bound, since it may be discarded before the events of reservations |
+| WRONG-344 | A resumed watch of `default` never got the release of the old id `green:r`, if tenant `green` had created `r` since | The backlog dropped superseded changes by id before it filtered by tenant |
+| WRONG-345 | The retry of that release got `PERMISSION_DENIED`, although it had taken effect | The release itself transfers the id. The outcome of an applied release now precedes the ownership test, and the history key of a named tenant includes its name |
+
+The last fix has a cost: a token of `default` that guesses both the id and the `request_id` of an *operator's* release learns that it was applied.
+Separate keys for those two callers would change the stored keys of old ids, and so break retries across an upgrade.
+
+The race between `token create` and `tenant delete` is no bug: a token may name a missing tenant, so its result equals that of the deletion followed by the creation.

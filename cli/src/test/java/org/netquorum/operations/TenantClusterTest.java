@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -143,6 +144,67 @@ class TenantClusterTest {
           assertThrows(NetquorumException.class, () -> client.reserve(createService("gray:s", 20)));
       assertEquals(Reason.QUOTA_EXCEEDED, refusal.getReason());
     }
+  }
+
+  @Test
+  void tenantSeesNothingOfADeletedTenantOfItsName() throws Exception {
+    NetquorumClient first = cluster.connect("c2", createTenant("pink"));
+    long resumeIndex = readResumeIndex(first);
+    first.reserve(createService("old", 30));
+    first.release(createRelease("old"));
+    runCommand("token", "revoke", "pink");
+    runCommand("tenant", "delete", "pink");
+
+    String secret = createTenant("pink");
+    NetquorumClient second = cluster.connect("c2", secret);
+    second.reserve(createService("new", 32));
+    runCommand("tenant", "put", "pink", "--max-reservations=5");
+    assertEquals(List.of("+new"), resumeWatch(second, resumeIndex, "new"));
+    assertEquals(
+        List.of("new"),
+        cluster.sendRequest("c2", secret, "GET", "events", "").findValuesAsText("reservation_id"));
+    JsonNode history = cluster.sendRequest("c2", secret, "GET", "reservations/old/history", "");
+    assertEquals("NOT_FOUND", history.path("reason").asText());
+  }
+
+  @Test
+  void resumedWatchHasTheReleaseOfAnIdThatATenantHasTakenSince() throws Exception {
+    NetquorumClient plain =
+        cluster.connect("c2", runCommand("token", "create", "older", "--role=application").strip());
+    plain.reserve(createService("teal:r", 40));
+    long resumeIndex = readResumeIndex(plain);
+    NetquorumClient teal = cluster.connect("c2", createTenant("teal"));
+    plain.release(createRelease("teal:r"));
+    teal.reserve(createService("r", 42));
+    plain.reserve(createService("last", 44));
+    List<String> events = resumeWatch(plain, resumeIndex, "last");
+    plain.release(createRelease("last"));
+    assertEquals(List.of("-teal:r", "+last"), events);
+  }
+
+  private static long readResumeIndex(NetquorumClient client) throws Exception {
+    AtomicLong resumeIndex = new AtomicLong();
+    try (Watch _ =
+        client.watchReservations(0, message -> resumeIndex.set(message.getResumeIndex()))) {
+      waitUntil(resumeIndex::get, index -> index != 0);
+      return resumeIndex.get();
+    }
+  }
+
+  /** Returns the released and changed ids through the change of {@code lastId}. */
+  private static List<String> resumeWatch(NetquorumClient client, long resumeIndex, String lastId)
+      throws Exception {
+    List<String> events = new CopyOnWriteArrayList<>();
+    try (Watch _ =
+        client.watchReservations(
+            resumeIndex,
+            message -> {
+              message.getReleasedIdsList().forEach(id -> events.add("-" + id));
+              message.getChangedList().forEach(changed -> events.add("+" + changed.getId()));
+            })) {
+      waitUntil(() -> events, received -> received.contains("+" + lastId));
+    }
+    return events;
   }
 
   /** Returns the secret of an application token that has the name of the tenant. */

@@ -376,7 +376,12 @@ public final class ControllerAssembly {
     LongSupplier positionOffset = WatchPositions.createOffsetSupplier(clusterId, reservationState);
     ReservationFeed reservationFeed =
         new ReservationFeed(
-            stateThread, log, reservationState, positionOffset, encoder::encodeReservation);
+            stateThread,
+            log,
+            reservationState,
+            () -> reservationState.getState().getTenants(),
+            positionOffset,
+            encoder::encodeReservation);
 
     MemberProbe memberProbe =
         new MemberProbe(

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToDoubleFunction;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
+import org.netquorum.model.Grant;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.ReservationCounters;
@@ -161,7 +162,7 @@ final class StatusMetrics {
     Runnable refreshStatus =
         () -> {
           StatusReporter.ViewSummary summary = reporter.summarizeView();
-          stateThread.execute(() -> latest.set(reporter.getStatus(summary)));
+          stateThread.execute(() -> latest.set(reporter.getStatus(summary, Grant.UNRESTRICTED)));
         };
     stateThread.execute(() ->
         stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refreshStatus)));

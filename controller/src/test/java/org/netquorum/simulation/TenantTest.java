@@ -3,14 +3,22 @@ package org.netquorum.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.DeleteTenantRequest;
+import org.netquorum.api.Drain;
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.GetReservationRequest;
+import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.GetTenantRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.ListDrainsRequest;
 import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reason;
@@ -22,6 +30,7 @@ import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Tenant;
 import org.netquorum.api.TenantEndpoint;
 import org.netquorum.api.TenantServiceGrpc;
+import org.netquorum.api.Topology;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.Grant;
 
@@ -198,6 +207,104 @@ class TenantTest extends ThreeRouteFixture {
     release("red:r");
     call(TenantServiceGrpc.getDeleteTenantMethod(), request);
     assertCallRefused(Reason.NOT_FOUND, "red", TenantServiceGrpc.getDeleteTenantMethod(), request);
+  }
+
+  @Test
+  void reservationAtAWithdrawnEndpointCanShrinkButNotGrow() {
+    useTenant("red");
+    reserve(createRequest("r", 50, 9000));
+    putTenant(
+        Tenant.newBuilder()
+            .setName("red")
+            .addEndpoints(TenantEndpoint.newBuilder().setSwitch("a")));
+    useTenant("red");
+    assertCallRefused(
+        Reason.PERMISSION_DENIED,
+        "not an endpoint",
+        ReservationServiceGrpc.getResizeMethod(),
+        createResize(51));
+    assertEquals(
+        49, call(ReservationServiceGrpc.getResizeMethod(), createResize(49)).getBandwidthMbps());
+  }
+
+  @Test
+  void drainsNameOnlyTheReservationsOfTheCallersTenant() {
+    reserve(createRequest("red:r", 1, 2000));
+    reserve(createRequest("own", 1, 2000));
+    Drain drain =
+        call(
+                InventoryServiceGrpc.getStartDrainMethod(),
+                DrainElementRequest.newBuilder().setSwitch("x").build())
+            .getDrains(0);
+    assertEquals(List.of("red:r", "own"), drain.getRemainingIdsList());
+    useTenant(Grant.DEFAULT_TENANT);
+    drain =
+        call(InventoryServiceGrpc.getListDrainsMethod(), ListDrainsRequest.getDefaultInstance())
+            .getDrains(0);
+    assertEquals(List.of("own"), drain.getRemainingIdsList());
+    assertEquals(2, drain.getRemainingCount());
+  }
+
+  @Test
+  void statusNamesOnlyTheReservationsOfTheCallersTenant() {
+    reserve(createRequest("red:r", 1, 2000));
+    reserve(createRequest("own", 1, 2000));
+    useTenant(Grant.DEFAULT_TENANT);
+    Topology.Builder change = Topology.newBuilder();
+    change
+        .addLinksBuilder()
+        .setSource("a")
+        .setSourcePort(1)
+        .setTarget("x")
+        .setTargetPort(1)
+        .setCapacityMbps(1000)
+        .setDelayUs(1500);
+    deployment.startCall(
+        1, InventoryServiceGrpc.getLoadTopologyMethod(), change.setForce(true).build());
+    // The paths are invalid only until their restoration is committed.
+    List<ClientCall<GetStatusRequest, ClusterStatus>> calls = new ArrayList<>();
+    for (int millis = 0; millis < 500; millis++) {
+      calls.add(
+          deployment.startCall(
+              2, ClusterServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance()));
+      deployment.getEvents().runFor(1);
+    }
+    assertEquals(
+        List.of("reservations whose path exceeds max_delay_us or has a removed link: 1 (own)"),
+        calls.stream()
+            .flatMap(call -> call.awaitResponse().getProblemsList().stream())
+            .filter(problem -> problem.contains("max_delay_us"))
+            .distinct()
+            .toList());
+  }
+
+  @Test
+  void retryOfAReleaseThatTransfersItsIdToATenantSucceeds() {
+    reserve(createRequest("green:r", 1, 9000));
+    putTenant(Tenant.newBuilder().setName("green"));
+    ReleaseRequest request = ReleaseRequest.newBuilder().setId("green:r").setRequestId(7).build();
+    useTenant(Grant.DEFAULT_TENANT);
+    call(ReservationServiceGrpc.getReleaseMethod(), request);
+    useTenant("green");
+    reserve(createRequest("r", 1, 9000));
+    useTenant(Grant.DEFAULT_TENANT);
+    assertEquals("green:r", call(ReservationServiceGrpc.getReleaseMethod(), request).getId());
+
+    // The same request_id of the new tenant is another request, which the default one cannot probe.
+    useTenant("green");
+    assertEquals(1, listReservations().size());
+    call(ReservationServiceGrpc.getReleaseMethod(), request.toBuilder().setId("r").build());
+    assertEquals(List.of(), listReservations());
+    reserve(createRequest("r", 1, 9000));
+    call(
+        ReservationServiceGrpc.getReleaseMethod(),
+        request.toBuilder().setId("r").setRequestId(8).build());
+    useTenant(Grant.DEFAULT_TENANT);
+    assertCallRefused(
+        Reason.PERMISSION_DENIED,
+        "belong to that tenant",
+        ReservationServiceGrpc.getReleaseMethod(),
+        request.toBuilder().setRequestId(8).build());
   }
 
   private void useTenant(String tenant) {

@@ -87,7 +87,7 @@ final class RequestRules {
     }
     long idKey = ReservationKeys.hashId(request.getId());
     Outcome outcome;
-    if (tenantRules.isForeignId(request)) {
+    if (tenantRules.isForeignId(request, idKey)) {
       // Not even the outcome of an earlier request of that id is the caller's to know.
       outcome = Outcome.FOREIGN_ID;
       if (state.findOutcome(computeAttemptKey(request)) == null) {
@@ -378,9 +378,10 @@ final class RequestRules {
         && (bandwidthMbps > stored.bandwidthMbps() || resize.edit().constrainsPath())) {
       return Outcome.PRIORITY_DENIED;
     }
-    if (tenantRules.exceedsBandwidth(
-        stored.demand().options().tenant(), bandwidthMbps - stored.bandwidthMbps())) {
-      return Outcome.QUOTA_EXCEEDED;
+    Outcome tenantRefusal =
+        tenantRules.checkResize(stored.demand(), bandwidthMbps - stored.bandwidthMbps());
+    if (tenantRefusal != null) {
+      return tenantRefusal;
     }
     boolean isAwaited = isAwaited(pending, record.demand());
     boolean isEdited = request.hasEdit() && !record.demand().equals(stored.demand());

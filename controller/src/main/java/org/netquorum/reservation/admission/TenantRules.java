@@ -15,8 +15,16 @@ import org.netquorum.reservation.wire.StoredTenant;
  */
 record TenantRules(ReplicaState state) {
   /** Returns whether the id belongs to another tenant than the caller's, in use or not. */
-  boolean isForeignId(Request request) {
-    return request.hasTenant() && !request.getTenant().equals(state.getTenantOfId(request.getId()));
+  boolean isForeignId(Request request, long idKey) {
+    return request.hasTenant()
+        && !request.getTenant().equals(state.getTenantOfId(request.getId()))
+        && !isRetryOfAppliedRelease(request, idKey);
+  }
+
+  /** The release of a reservation that is older than the tenant of its prefix transfers its id. */
+  private boolean isRetryOfAppliedRelease(Request request, long idKey) {
+    return request.getKind() == Request.Kind.RELEASE
+        && state.findOutcome(request.getRequestId(), idKey) == Outcome.APPLIED;
   }
 
   /** Returns the refusal of a new reservation, or null. */
@@ -34,11 +42,20 @@ record TenantRules(ReplicaState state) {
         : null;
   }
 
-  /** A tenant that is above a lowered quota can still shrink and edit its reservations. */
-  boolean exceedsBandwidth(String tenant, long addedMbps) {
+  /** Returns the refusal of a resize, or null. Changed limits refuse only a higher bandwidth. */
+  @Nullable Outcome checkResize(Demand demand, long addedMbps) {
+    if (addedMbps <= 0) {
+      return null;
+    }
+    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand) != null) {
+      return Outcome.ENDPOINT_DENIED;
+    }
+    return exceedsBandwidth(demand.options().tenant(), addedMbps) ? Outcome.QUOTA_EXCEEDED : null;
+  }
+
+  private boolean exceedsBandwidth(String tenant, long addedMbps) {
     StoredTenant limits = getLimits(tenant);
     return limits.hasMaxMbps()
-        && addedMbps > 0
         && state.getTenantIndex().getReservedMbps(tenant) + addedMbps > limits.getMaxMbps();
   }
 

@@ -40,6 +40,14 @@ public final class EventFilter {
     return this;
   }
 
+  /** Keeps the events that belong to no reservation. */
+  public EventFilter omitRevisionsBelow(long minRevision) {
+    bodyTest =
+        bodyTest.and(
+            event -> !event.getKind().isOfReservation() || event.getRevision() >= minRevision);
+    return this;
+  }
+
   /** {@code untilMillis} is exclusive. */
   public EventFilter requireTime(long sinceMillis, long untilMillis) {
     bodyTest =

@@ -9,6 +9,7 @@ import org.netquorum.api.Drain;
 import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.inventory.Drains;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationIndex;
@@ -70,8 +71,11 @@ public final class DrainProgress {
     return slots.stream().toArray();
   }
 
-  /** Searches for paths, so it must not run on the state thread. */
-  public ListDrainsResponse encodeResponse(PathPlanner planner) {
+  /**
+   * Names only reservations within {@code grant}. Its path searches must not run on the state
+   * thread.
+   */
+  public ListDrainsResponse encodeResponse(PathPlanner planner, Grant grant) {
     ListDrainsResponse.Builder response = ListDrainsResponse.newBuilder();
     for (Remainder remainder : remainders) {
       Drains.Element element = remainder.element();
@@ -85,7 +89,9 @@ public final class DrainProgress {
                   remainder.count() > 0
                       && remainder.sample().stream()
                           .noneMatch(record -> canLeave(planner, record, element)));
-      remainder.sample().forEach(record -> drain.addRemainingIds(record.id()));
+      remainder.sample().stream()
+          .filter(record -> grant.includesTenant(record.demand().options().tenant()))
+          .forEach(record -> drain.addRemainingIds(record.id()));
       if (element.port() != Drains.WHOLE_SWITCH) {
         for (int link : drains.listOutgoingLinks(element)) {
           drain

@@ -20,6 +20,7 @@ import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationLog;
@@ -260,7 +261,7 @@ public final class InventoryLoader implements DecisionListener {
   }
 
   /** Reads the drains, linearizably. */
-  public CompletableFuture<ListDrainsResponse> listDrains() {
+  public CompletableFuture<ListDrainsResponse> listDrains(Grant grant) {
     CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
     log.readState(
         reply,
@@ -269,7 +270,8 @@ public final class InventoryLoader implements DecisionListener {
           log.runWhenVisibleInBothClasses(
               log.getAppliedIndex(), reply, () -> reply.complete(progress));
         });
-    return reply.thenApplyAsync(progress -> progress.encodeResponse(planner), backgroundPool);
+    return reply.thenApplyAsync(
+        progress -> progress.encodeResponse(planner, grant), backgroundPool);
   }
 
   private void startLoad(Load load, boolean isDryRun, boolean isForced) {

@@ -135,7 +135,14 @@ public record WriteRequest(
    * a {@code requestId} by accident stay distinct. It is stored in the log and must never change.
    */
   public long computeHistoryKey() {
-    return isDryRun ? ~hashBody(requestId) : hashBody(requestId);
+    // A stored id can pass from the default tenant to a named one, whose requests must differ.
+    long key =
+        hashBody(
+            grant.seesNetwork()
+                ? requestId
+                : ReservationKeys.hashValues(
+                    requestId, ReservationKeys.hashId(Grant.getIdPrefix(id))));
+    return isDryRun ? ~key : key;
   }
 
   /** Returns the id as the caller wrote it. */

@@ -488,7 +488,7 @@ final class DecisionApplier {
       Tenants previous = state.tenants;
       state.tenants =
           previous.withChanges(
-              inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList());
+              inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList(), sequence);
       InventoryEvents.listTenantEvents(
               previous::findTenant, state.tenants::findTenant, inventoryChange)
           .forEach(state.events::recordEvent);

@@ -635,7 +635,7 @@ public final class ReplicaState {
     history.load(header.getHistory());
     areNoticesClosed = header.getNoticesClosed();
     timeMillis = header.getTimeMillis();
-    tenants = tenants.withChanges(header.getTenantsList(), List.of());
+    tenants = tenants.withChanges(header.getTenantsList(), List.of(), /* sequence= */ 0);
     gates = gates.withGates(getInventory(), GateCodec.decodeGates(header.getGates()));
     abandonedReleases = AbandonedReleases.readHeader(header, getInventory());
     watchPositionOffset = header.getWatchPositionOffset();

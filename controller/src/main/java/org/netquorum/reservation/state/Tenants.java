@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -19,15 +20,20 @@ import org.netquorum.reservation.wire.StoredTenant;
 public final class Tenants {
   public static final int WHOLE_SWITCH = 0;
 
-  static final Tenants INITIAL = new Tenants(Map.of()).withChanges(List.of(), List.of());
+  public static final Tenants INITIAL =
+      new Tenants(Map.of()).withChanges(List.of(), List.of(), /* sequence= */ 0);
 
-  private record Entry(StoredTenant limits, ImmutableSetMultimap<String, Integer> portsBySwitch) {
-    static Entry of(StoredTenant tenant) {
+  private record Entry(
+      StoredTenant limits,
+      long createdSequence,
+      ImmutableSetMultimap<String, Integer> portsBySwitch) {
+    static Entry of(StoredTenant tenant, long createdSequence) {
       ImmutableSetMultimap.Builder<String, Integer> ports = ImmutableSetMultimap.builder();
       for (int index = 0; index < tenant.getEndpointSwitchesCount(); index++) {
         ports.put(tenant.getEndpointSwitches(index), tenant.getEndpointPorts(index));
       }
-      return new Entry(tenant, ports.build());
+      return new Entry(
+          tenant.toBuilder().clearCreatedSequence().build(), createdSequence, ports.build());
     }
 
     boolean containsEndpoint(String switchId, int port) {
@@ -48,11 +54,21 @@ public final class Tenants {
     this.entriesByName = entriesByName;
   }
 
-  Tenants withChanges(List<StoredTenant> changed, List<String> removedNames) {
+  /** {@code sequence} is that of the decision, or 0 if {@code changed} is from a snapshot. */
+  Tenants withChanges(List<StoredTenant> changed, List<String> removedNames, long sequence) {
     Map<String, Entry> entries = new HashMap<>(entriesByName);
     removedNames.forEach(entries::remove);
-    changed.forEach(tenant -> entries.put(tenant.getName(), Entry.of(tenant)));
-    entries.putIfAbsent(Grant.DEFAULT_TENANT, Entry.of(StoredTenant.getDefaultInstance()));
+    for (StoredTenant tenant : changed) {
+      Entry previous = entries.get(tenant.getName());
+      long createdSequence =
+          previous == null
+              ? Math.max(sequence, tenant.getCreatedSequence())
+              : previous.createdSequence();
+      entries.put(tenant.getName(), Entry.of(tenant, createdSequence));
+    }
+    entries.putIfAbsent(
+        Grant.DEFAULT_TENANT,
+        Entry.of(StoredTenant.getDefaultInstance(), /* createdSequence= */ 0));
     return new Tenants(entries);
   }
 
@@ -70,7 +86,23 @@ public final class Tenants {
   List<StoredTenant> listStoredTenants() {
     return listTenants().stream()
         .filter(tenant -> !tenant.equals(StoredTenant.getDefaultInstance()))
+        .map(tenant ->
+            tenant.toBuilder()
+                .setCreatedSequence(getEntry(tenant.getName()).createdSequence())
+                .build())
         .toList();
+  }
+
+  /**
+   * Returns the lowest revision that {@code grant} may read. Lower ones with the name of its tenant
+   * belong to a deleted tenant of that name.
+   */
+  public long getMinRevision(Grant grant) {
+    if (grant.seesNetwork()) {
+      return 0;
+    }
+    Entry entry = entriesByName.get(Objects.requireNonNull(grant.tenant()));
+    return entry == null ? Long.MAX_VALUE : entry.createdSequence();
   }
 
   /** Describes an end of {@code demand} that its tenant may not use, or returns null. */
@@ -110,6 +142,8 @@ public final class Tenants {
 
   private Entry getEntry(String name) {
     Entry entry = entriesByName.get(name);
-    return entry == null ? Entry.of(StoredTenant.newBuilder().setName(name).build()) : entry;
+    return entry == null
+        ? Entry.of(StoredTenant.newBuilder().setName(name).build(), /* createdSequence= */ 0)
+        : entry;
   }
 }

@@ -17,6 +17,7 @@ import org.netquorum.api.DrainResponse;
 import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.RemoveControllerRequest;
+import org.netquorum.model.Grant;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.runtime.Scheduler;
@@ -49,13 +50,13 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
-    boolean seesNetwork = ApiCall.getCurrent().getGrant().seesNetwork();
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () ->
             CompletableFuture.supplyAsync(status::summarizeView, scanPool)
-                .thenApplyAsync(status::getStatus, stateThread)
-                .thenApply(full -> seesNetwork ? full : extractReadiness(full)));
+                .thenApplyAsync(summary -> status.getStatus(summary, grant), stateThread)
+                .thenApply(full -> grant.seesNetwork() ? full : extractReadiness(full)));
   }
 
   /** Returns only what a client needs to choose a controller. */

@@ -6,11 +6,13 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.Reason;
+import org.netquorum.model.Grant;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WriteFence;
+import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
 
 /** The calls of {@link InventoryGrpcService} that drain links and switches. */
@@ -21,12 +23,14 @@ record DrainCalls(Scheduler stateThread, InventoryLoader loader) {
     int port = request.getPort();
     Arguments.checkRange("port", Integer.toUnsignedLong(port), 0, Arguments.MAX_PORT);
     WriteFence fence = CallFences.getCurrent();
+    Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () ->
             Replies.<InventoryUpdate>submit(
                     stateThread, reply -> loader.setDrained(id, port, isDrained, fence, reply))
-                .thenCompose(_ -> readDrains().exceptionally(DrainCalls::throwUnknownOutcome)));
+                .thenCompose(
+                    _ -> readDrains(grant).exceptionally(DrainCalls::throwUnknownOutcome)));
   }
 
   /** The error of the read would tell the caller that the write had no effect. */
@@ -36,8 +40,8 @@ record DrainCalls(Scheduler stateThread, InventoryLoader loader) {
         "the change of the drain was stored, but the drains could not be read; repeat the request");
   }
 
-  CompletableFuture<ListDrainsResponse> readDrains() {
-    return CompletableFuture.supplyAsync(loader::listDrains, stateThread)
+  CompletableFuture<ListDrainsResponse> readDrains(Grant grant) {
+    return CompletableFuture.supplyAsync(() -> loader.listDrains(grant), stateThread)
         .thenCompose(drains -> drains);
   }
 }

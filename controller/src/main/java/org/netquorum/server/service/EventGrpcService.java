@@ -21,6 +21,7 @@ import org.netquorum.reservation.event.EventCapture;
 import org.netquorum.reservation.event.EventFilter;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.Tenants;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.token.TokenStateMachine;
 import org.netquorum.token.TokenTable;
@@ -37,6 +38,7 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
       EventCapture events,
       Inventory inventory,
       TokenTable tokens,
+      Tenants tenants,
       @Nullable ReservationRecord record) {}
 
   private record Paging(int pageSize, boolean isNewestFirst, long firstNumber) {
@@ -159,11 +161,13 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
         state.getState().getEvents().captureEvents(),
         state.getInventory(),
         tokens.getTable(),
+        state.getState().getTenants(),
         id == null ? null : state.findRecord(id));
   }
 
   private static EventPage encodePage(
       Capture capture, EventFilter filter, Paging paging, Grant grant) {
+    filter.omitRevisionsBelow(capture.tenants().getMinRevision(grant));
     EventEncoder encoder =
         new EventEncoder(capture.events(), capture.inventory(), capture.tokens(), grant);
     EventPage.Builder page =

@@ -100,7 +100,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void listDrains(ListDrainsRequest request, StreamObserver<ListDrainsResponse> observer) {
-    Replies.reply(observer, drains::readDrains);
+    Replies.reply(observer, () -> drains.readDrains(ApiCall.getCurrent().getGrant()));
   }
 
   private void changeInventory(

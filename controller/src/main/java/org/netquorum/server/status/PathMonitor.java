@@ -2,15 +2,18 @@ package org.netquorum.server.status;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Grant;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.TenantIndex;
 
 /**
  * Finds the reservations whose path an inventory change has invalidated. Admission accepts only
@@ -48,13 +51,19 @@ final class PathMonitor implements ReservationTable.Listener {
     changedSlots.set(0, reservations.getSlotLimit());
   }
 
-  List<String> describeProblems() {
+  /** Covers the reservations within {@code grant}. */
+  List<String> describeProblems(Grant grant) {
     changedSlots.stream().forEach(slot -> invalidSlots.set(slot, hasInvalidPath(slot)));
     changedSlots.clear();
+    TenantIndex tenants = reservations.getState().getTenantIndex();
+    int[] slots =
+        invalidSlots.stream()
+            .filter(slot -> grant.includesTenant(tenants.getTenant(slot)))
+            .toArray();
     return ProblemText.describeElements(
             "reservations whose path exceeds max_delay_us or has a removed link",
-            invalidSlots.cardinality(),
-            invalidSlots.stream()
+            slots.length,
+            Arrays.stream(slots)
                 .mapToObj(slot -> requireNonNull(reservations.getRecord(slot)).id()))
         .toList();
   }

@@ -7,6 +7,7 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.policy.HealthMonitor;
@@ -84,10 +85,11 @@ public final class StatusReporter {
   }
 
   public ClusterStatus getStatus() {
-    return getStatus(summarizeView());
+    return getStatus(summarizeView(), Grant.UNRESTRICTED);
   }
 
-  public ClusterStatus getStatus(ViewSummary summary) {
+  /** The problems name only reservations within {@code grant}. */
+  public ClusterStatus getStatus(ViewSummary summary, Grant grant) {
     LogAdministration.LogStatus logStatus = log.getAdministration().getStatus();
     NetworkMonitor.Scan scan = summary.scan();
     Inventory inventory = scan.inventory();
@@ -144,7 +146,7 @@ public final class StatusReporter {
     descriptorProblem.ifPresent(status::addProblems);
     status.addAllProblems(quorum.describeProblems()).addAllProblems(peers.getProblems());
     if (status.getCaughtUp()) {
-      addNetworkProblems(status, scan);
+      addNetworkProblems(status, scan, grant);
     } else {
       status.addProblems(
           "the numbers of switches, links and reservations are unknown until this controller has caught up");
@@ -188,7 +190,8 @@ public final class StatusReporter {
         : (NetworkView.MAX_AGE_NANOS + stateThread.getNanos() - staleSinceNanos) / 1e6;
   }
 
-  private void addNetworkProblems(ClusterStatus.Builder status, NetworkMonitor.Scan scan) {
+  private void addNetworkProblems(
+      ClusterStatus.Builder status, NetworkMonitor.Scan scan, Grant grant) {
     if (status.getReady() && status.getSwitchCount() == 0) {
       status.addProblems("the inventory is empty; run \"netquorum topology load\"");
     }
@@ -197,7 +200,9 @@ public final class StatusReporter {
         status.getSwitchCount() - status.getOwnedSwitchCount(),
         "switches without an owner, waiting for a connection");
     status.addAllProblems(network.describeProblems(scan));
-    status.addAllProblems(accessPorts.describeProblems()).addAllProblems(paths.describeProblems());
+    status
+        .addAllProblems(accessPorts.describeProblems())
+        .addAllProblems(paths.describeProblems(grant));
     addCount(
         status,
         status.getDownReservationCount(),

@@ -94,8 +94,8 @@ public abstract class ChangeFeed<T, M> {
   /** Captures the full state on the state thread; the watcher's thread reads and closes it. */
   abstract Stream<T> captureState();
 
-  /** Returns a key that is equal for the changes that supersede each other. */
-  abstract Object decodeKey(int[] encodedChange);
+  /** Returns a key that is equal for the changes that supersede each other for {@code grant}. */
+  abstract Object decodeKey(int[] encodedChange, Grant grant);
 
   /** Returns the position in the full state of the element that {@code change} replaces. */
   abstract int getElementIndex(T change);
@@ -187,7 +187,7 @@ public abstract class ChangeFeed<T, M> {
       Cursor current = cursor;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
-      stateThread.execute(() -> readUpdate(current, mayWait, pending));
+      stateThread.execute(() -> readUpdate(current, grant, mayWait, pending));
       Update<T> update =
           pending
               .completeOnTimeout(new Unavailable<>(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
@@ -326,7 +326,8 @@ public abstract class ChangeFeed<T, M> {
    * A position ahead of the log is awaited while {@code mayWait}, since this controller may lag.
    * After that it is taken for an index of another cluster, which gets the full state.
    */
-  private void readUpdate(Cursor cursor, boolean mayWait, CompletableFuture<Update<T>> result) {
+  private void readUpdate(
+      Cursor cursor, Grant grant, boolean mayWait, CompletableFuture<Update<T>> result) {
     long afterIndex = cursor.position() <= 0 ? 0 : cursor.position() - getPositionOffset();
     boolean isAhead = afterIndex > log.getAppliedIndex();
     if (!log.isReady() || hasGap || (isAhead && mayWait)) {
@@ -336,7 +337,7 @@ public abstract class ChangeFeed<T, M> {
     if (afterIndex <= 0 || isAhead) {
       runAfterRead(result, () -> readFullState(result));
     } else if (!cursor.isStarted()) {
-      runAfterRead(result, () -> readBacklog(afterIndex, result));
+      runAfterRead(result, () -> readBacklog(afterIndex, grant, result));
     } else {
       ChangeBuffer.Backlog backlog = cursor.backlog();
       ChangeBuffer.Batch<T> batch =
@@ -370,9 +371,11 @@ public abstract class ChangeFeed<T, M> {
         });
   }
 
-  private void readBacklog(long afterIndex, CompletableFuture<Update<T>> result) {
+  private void readBacklog(long afterIndex, Grant grant, CompletableFuture<Update<T>> result) {
     Resumption<T> resumption =
-        new Resumption<>(buffer.findBacklog(afterIndex, log.getAppliedIndex(), this::decodeKey));
+        new Resumption<>(
+            buffer.findBacklog(
+                afterIndex, log.getAppliedIndex(), change -> decodeKey(change, grant)));
     completeWhenVisible(result, resumption);
   }
 

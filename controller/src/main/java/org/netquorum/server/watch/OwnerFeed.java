@@ -113,7 +113,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
-  Object decodeKey(int[] encodedChange) {
+  Object decodeKey(int[] encodedChange, Grant grant) {
     return Change.decode(encodedChange).switchIndex();
   }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
@@ -23,6 +24,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.reservation.state.Tenants;
 import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of reservations. Construct it on the state thread. */
@@ -68,8 +70,11 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   /** The characters of a description that fit in 1 KiB, even if JSON escapes them. */
   private static final int CHARACTERS_PER_WEIGHT = 128;
 
+  private static final Object OTHER_TENANTS_KEY = new Object();
+
   private final LongSupplier clock;
   private final ReservationTable table;
+  private final Supplier<Tenants> tenants;
   private final LongSupplier positionOffset;
   private final BiFunction<ReservationView, Grant, Reservation> encoder;
   private Inventory lastInventory;
@@ -78,11 +83,13 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       Scheduler stateThread,
       ReplicatedLog log,
       ReservationTable table,
+      Supplier<Tenants> tenants,
       LongSupplier positionOffset,
       BiFunction<ReservationView, Grant, Reservation> encoder) {
     super(stateThread, log, table, StateClass.RESERVATION, Change::decode);
     clock = stateThread::getNanos;
     this.table = table;
+    this.tenants = tenants;
     this.positionOffset = positionOffset;
     this.encoder = encoder;
     lastInventory = table.getInventory();
@@ -167,8 +174,13 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   @Override
-  Object decodeKey(int[] encodedChange) {
-    return Change.wrapRecord(encodedChange).decodeId();
+  Object decodeKey(int[] encodedChange, Grant grant) {
+    EncodedRecord record = Change.wrapRecord(encodedChange);
+    String id = record.decodeId();
+    // An id with a prefix can pass between tenants, and a change that is not sent supersedes none.
+    return Grant.getIdPrefix(id).isEmpty() || grant.includesTenant(record.decodeTenant())
+        ? id
+        : OTHER_TENANTS_KEY;
   }
 
   @Override
@@ -182,7 +194,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
 
   @Override
   boolean isIncluded(Change change, Grant grant) {
-    return grant.includesTenant(change.record().demand().options().tenant());
+    return grant.includesTenant(change.record().demand().options().tenant())
+        && change.record().revision() >= tenants.get().getMinRevision(grant);
   }
 
   @Override

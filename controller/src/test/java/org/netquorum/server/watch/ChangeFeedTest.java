@@ -42,6 +42,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.state.InventoryChanges;
+import org.netquorum.reservation.state.Tenants;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiServer;
@@ -119,7 +120,7 @@ class ChangeFeedTest {
         }
 
         @Override
-        Object decodeKey(int[] encodedChange) {
+        Object decodeKey(int[] encodedChange, Grant grant) {
           return encodedChange[0] % SWITCH_COUNT;
         }
 
@@ -210,6 +211,7 @@ class ChangeFeedTest {
             scheduler,
             log,
             createTable(),
+            () -> Tenants.INITIAL,
             () -> 0,
             (view, _) -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
     for (int step = 0; step < 2; step++) {

@@ -82,7 +82,7 @@ class StallTimeoutTest {
   private final ChangeFeed<Integer, OwnerEvents> feed =
       new ChangeFeed<>(scheduler, log, table, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
-        Object decodeKey(int[] encodedChange) {
+        Object decodeKey(int[] encodedChange, Grant grant) {
           return encodedChange[0];
         }
 
