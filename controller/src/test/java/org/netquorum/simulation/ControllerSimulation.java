@@ -224,10 +224,17 @@ public final class ControllerSimulation {
 
   /**
    * Mixes protected and plain reservations under more link failures. Seeds take turns with two-way
-   * services, priorities and isolated ingresses. Returns the number of local switchovers.
+   * services, priorities, small tables and isolated ingresses. Returns the number of local
+   * switchovers.
    */
   static int runSeedWithStandbys(long seed, PrintStream traceOutput) {
-    var simulation = new ControllerSimulation(seed, traceOutput);
+    var simulation =
+        new ControllerSimulation(
+            seed,
+            traceOutput,
+            RequestLimits.DEFAULT,
+            /* hasSwitchLimits= */ seed % 8 == 1,
+            MAX_LINK_LABEL_COUNT);
     simulation.hasStandbys = true;
     simulation.hasTwoWayReserves = seed % 2 == 0;
     simulation.priorities = seed % 4 < 2 ? List.of() : List.of(1, 4, 7);
