@@ -56,3 +56,8 @@ The first failure of a process is the slowest, so the AOT training now has prote
 
 `bench` knows a standby path only from the last reply. A reservation that has since lost it, or awaits a new one after an earlier failure, counts as a slow switchover. That is the probable cause of the
 tails of seconds after the first failure. One such sample, in a run with priorities, was looked up in the history: a preemption had taken its standby path 11 s before.
+
+On 48 machines, at the reference size and without a rule limit, two spine failures hit 3,874 protected paths. The worst region had 38 / 96 and 40 / 91 ms, while its restorations took 958 / 3,764 ms in the first failure.
+Paths within one region had 26 to 41 / 68 to 92 ms by load generator, so their target of 50 ms is missed, and propagation does not set the tail. It was not analyzed further. Candidates are the hosts, which lost up to 2 of 6 cores,
+the emulator's time to fail all links of a spine, the two intervals of 8 ms, and the command window of 128 at the busiest ingress, which changed about 300 rules.
+40 paths count as repaired first. A path that had left the switch before the failure, unknown to `bench`, is counted so too; which case these were was not checked.

@@ -65,6 +65,9 @@ class SegmentMutationTest {
           return on a stale view ~ rules/PathCondition \
           ~ LinkState state = linkStates.getState(link); ~ LinkState state = linkStates.getReportedState(link); \
           ~ SwitchoverTest ~ lastReportsSufficeToLeaveThePrimaryButNotToReturn ~ but was
+          return by the logged confirmation ~ rules/PathPair \
+          ~ isStandbyDown || !isReturnDelayed ~ true \
+          ~ SwitchoverTest ~ returnWaitsUntilARestartedSwitchHoldsTheRulesOfThePrimary ~ but was
           queue a switchover behind other changes ~ rules/Reconciler \
           ~ phase == EntryPriority.NEW && entry.isUrgent() ~ false \
           ~ SwitchoverTest ~ switchoverPrecedesTheBacklogOfItsSwitch ~ but was

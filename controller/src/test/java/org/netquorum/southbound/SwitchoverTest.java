@@ -133,6 +133,27 @@ class SwitchoverTest {
   }
 
   @Test
+  void returnWaitsUntilARestartedSwitchHoldsTheRulesOfThePrimary() {
+    int[] otherSlots =
+        IntStream.range(0, 100).map(_ -> fixture.reserve(null, 1, 3, PRIMARY, 4)).toArray();
+    installStandby();
+    assertTrue(fixture.records.get(otherSlots[99]).isConfirmed());
+    reportLink(PRIMARY, LinkState.DOWN);
+    assertNextSwitchAfter(COMMAND_MILLIS, STANDBY);
+    FakeSwitch transit = fixture.getSwitch(PRIMARY);
+    fixture.restartWithCommandRate(transit, 50);
+
+    reportLink(PRIMARY, LinkState.UP);
+
+    fixture.events.runFor(100);
+    while (transit.tables.streamRules(getRecord().createdRevision()).findAny().isEmpty()) {
+      assertEquals(STANDBY, getNextSwitch());
+      fixture.events.runFor(1);
+    }
+    assertNextSwitchAfter(2000, PRIMARY);
+  }
+
+  @Test
   void gatedPrimaryCountsAsDownUntilItsGateIsOpen() {
     installStandby();
     int link = getLastLink(PRIMARY);

@@ -123,6 +123,12 @@ public final class HopConfirmationTracker implements HopExchange.Listener {
     if (!awaitsConfirmation(leg)) {
       return HopStatus.CONFIRMED;
     }
+    return awaitConfirmations(record, leg, queriesAtOnce, listener);
+  }
+
+  /** Like {@link #awaitHops}, but a logged confirmation does not count. */
+  public HopStatus awaitConfirmations(
+      ReservationRecord record, Leg leg, boolean queriesAtOnce, Runnable listener) {
     AwaitedPath awaited = pathsByLeg.get(computeLegKey(record, leg.role()));
     if (awaited == null || awaited.decision.sequence() != leg.paths().getLast().revision()) {
       return HopStatus.PENDING; // The switch has another owner.

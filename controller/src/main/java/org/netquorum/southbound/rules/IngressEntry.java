@@ -37,6 +37,9 @@ final class IngressEntry extends RuleEntry {
   /** Null unless the table is attached, and the active record has a standby leg. */
   private SwitchoverIndex.@Nullable Registration switchover;
 
+  /** Null unless the unreleased record has a standby path. */
+  private @Nullable ReturnGuard returnGuard;
+
   private @Nullable FlowRule installedRule;
 
   /** Caches {@link #getConvertedRule}, which each evaluation needs. */
@@ -107,6 +110,14 @@ final class IngressEntry extends RuleEntry {
     }
   }
 
+  /** Follows {@link #putRecord} of a record with a standby path. */
+  void setPrimaryRules(ReturnGuard.PrimaryRules rules) {
+    if (returnGuard == null) {
+      returnGuard = new ReturnGuard(getContext(), rules);
+    }
+    returnGuard.setPrimaryRules(rules);
+  }
+
   void removeRecord(ReservationRecord record) {
     records.removeIf(held -> held.slot() == record.slot());
     forgetReports(record);
@@ -135,6 +146,9 @@ final class IngressEntry extends RuleEntry {
   void reset() {
     super.reset();
     reportedLegs.clear();
+    if (returnGuard != null) {
+      returnGuard.reset();
+    }
     closeSwitchover();
     coverage = Coverage.UNRESERVED;
     isStopRefused = false;
@@ -302,8 +316,18 @@ final class IngressEntry extends RuleEntry {
         record == null || record.getStandbyPath() == null
             ? null
             : awaitHops(record, record.legs().getLast()),
+        isReturnDelayed(record),
         context.switchovers().getLinkStates(),
         collectOverlaps());
+  }
+
+  private boolean isReturnDelayed(@Nullable ReservationRecord record) {
+    if (record == null || record.getStandbyPath() == null) {
+      returnGuard = null;
+    }
+    return record != null
+        && returnGuard != null
+        && returnGuard.awaitsHops(record, installedRule, this);
   }
 
   /** Without the frame table, an Ethernet rule would alter the frames that it must drop. */

@@ -33,6 +33,7 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * @param installedRateKbps that of the installed rule's own meter, or {@code ABSENT}
  * @param spareRateKbps that of {@code spareMeterId}, or {@code ABSENT}
  * @param hops of the current primary path of the unreleased record
+ * @param isReturnDelayed see {@link ReturnGuard}
  * @param standbyHops of its current standby path, or null if it has none
  */
 record IngressState(
@@ -46,6 +47,7 @@ record IngressState(
     long spareRateKbps,
     HopStatus hops,
     @Nullable HopStatus standbyHops,
+    boolean isReturnDelayed,
     LinkStateTable linkStates,
     Overlaps overlaps) {
   private static final long MAX_RATE_KBPS = 0xffffffffL;
@@ -86,7 +88,7 @@ record IngressState(
       boolean isPrimaryReady = hops == HopStatus.CONFIRMED;
       if (standby != null) {
         boolean isStandbyReady = standbyHops == HopStatus.CONFIRMED;
-        if (new PathPair(primary, isPrimaryReady, standby, isStandbyReady)
+        if (new PathPair(primary, isPrimaryReady, standby, isStandbyReady, isReturnDelayed)
             .selectsStandby(linkStates, installedPath)) {
           return computeActiveState(record, installedPath, standby, isStandbyReady, dropRule);
         }
@@ -220,6 +222,7 @@ record IngressState(
               || (leg.role().isStandby() ? standbyHops : hops) == HopStatus.CONFIRMED)
           && installedRateKbps == computeRateKbps(record)
           && (leadsTo(record, path) || (standby != null && leadsTo(record, standby)))
+          && !(isReturnDelayed && standby != null && !leadsTo(record, path))
           && !mustStop();
     }
     if (!isForwarding()) {

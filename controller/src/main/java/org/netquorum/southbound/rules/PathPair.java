@@ -9,9 +9,14 @@ import org.netquorum.model.PathVersion;
  * they are not current, so the choice between them is local and needs no log entry.
  *
  * @param isPrimaryReady whether the ingress rule may start to lead to {@code primary}
+ * @param isReturnDelayed see {@link ReturnGuard}
  */
 record PathPair(
-    PathVersion primary, boolean isPrimaryReady, PathVersion standby, boolean isStandbyReady) {
+    PathVersion primary,
+    boolean isPrimaryReady,
+    PathVersion standby,
+    boolean isStandbyReady,
+    boolean isReturnDelayed) {
 
   /** {@code installedPath} is the path to which the ingress rule leads, possibly a retiring one. */
   boolean selectsStandby(LinkStateTable linkStates, @Nullable PathVersion installedPath) {
@@ -19,7 +24,7 @@ record PathPair(
     boolean isStandbyDown = PathCondition.of(linkStates, standby) == PathCondition.DOWN;
     if (standby.equals(installedPath)) {
       boolean isPrimaryBetter =
-          primaryCondition == PathCondition.UP
+          (primaryCondition == PathCondition.UP && (isStandbyDown || !isReturnDelayed))
               || (primaryCondition == PathCondition.DEGRADED && isStandbyDown);
       return !(isPrimaryReady && isPrimaryBetter);
     }

@@ -331,6 +331,21 @@ public final class RuleFeed implements ReservationTable.Listener {
             () -> switches.putUnconfirmedPath(record, leg.role(), decision, rules));
       }
     }
-    toSwitchThread.execute(() -> switches.getRules(record.demand().source()).putIngress(record));
+    ReturnGuard.PrimaryRules primaryRules =
+        record.getStandbyPath() == null ? null : listPrimaryRules(record);
+    toSwitchThread.execute(() -> {
+      RuleTable table = switches.getRules(record.demand().source());
+      table.putIngress(record);
+      if (primaryRules != null) {
+        table.putPrimaryRules(record, primaryRules);
+      }
+    });
+  }
+
+  private ReturnGuard.PrimaryRules listPrimaryRules(ReservationRecord record) {
+    PathVersion path = record.paths().getLast();
+    return new ReturnGuard.PrimaryRules(
+        new DecisionPosition(log.getAppliedTerm(), path.revision()),
+        reservations.listRules(record, LegRole.FORWARD_PRIMARY, path));
   }
 }

@@ -187,6 +187,11 @@ public final class RuleTable {
         : new SwitchMessage.Meter(rule.meterId(), getMeters().getRate(rule.meterId()), 0);
   }
 
+  /** Follows {@link #putIngress} of a record with a standby path, in the same task. */
+  void putPrimaryRules(ReservationRecord record, ReturnGuard.PrimaryRules rules) {
+    getIngressEntry(RuleLayout.getIngressMatch(record)).setPrimaryRules(rules);
+  }
+
   void removeIngress(ReservationRecord record) {
     IngressEntry entry = ingresses.get(RuleLayout.getIngressMatch(record));
     if (entry != null) {
