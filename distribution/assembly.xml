@@ -32,7 +32,7 @@
         <include>examples/**</include>
         <!-- The manual links to these; DeploymentIT checks that none is missing. -->
         <include>bench/src/main/protobuf/history.proto</include>
-        <include>benchmarks/reference/phases.json</include>
+        <include>benchmarks/reference/*phases.json</include>
         <include>emulator/src/main/protobuf/emulator.proto</include>
         <include>journal/**</include>
         <include>known-issues/**</include>
