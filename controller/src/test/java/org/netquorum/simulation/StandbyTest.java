@@ -272,6 +272,22 @@ class StandbyTest extends ThreeRouteFixture {
   }
 
   @Test
+  void standbyThatJoinedAnExcludedRiskGroupIsNotPromoted() {
+    startCluster();
+    reserveExcludingRiskGroupOfZ();
+    setRiskGroup(FIRST_LINK_OF_Y);
+    assertPathsAfterCut(FIRST_LINK_OF_X, true, "DOWN");
+  }
+
+  @Test
+  void failedStandbyIsRetiredAlthoughThePathJoinedAnExcludedRiskGroup() {
+    startCluster();
+    watched.add(reserveExcludingRiskGroupOfZ());
+    setRiskGroup(FIRST_LINK_OF_X);
+    assertPathsAfterCut(FIRST_LINK_OF_Y, true, "axb");
+  }
+
+  @Test
   void removalOfTheSourceFreesBothPaths() {
     startCluster();
     reserve(createProtected("r", 10, 10_000).setBidirectional(true).build());
@@ -392,6 +408,14 @@ class StandbyTest extends ThreeRouteFixture {
       String id, long bandwidthMbps, long maxDelayMicros) {
     return createRequest(id, bandwidthMbps, maxDelayMicros).toBuilder()
         .setProtection(Protection.STANDBY);
+  }
+
+  private Reservation reserveExcludingRiskGroupOfZ() {
+    setRiskGroup(FIRST_LINK_OF_Z);
+    return reserve(
+        createProtected("r", 10, 10_000)
+            .setExclude(Exclusions.newBuilder().addRiskGroups("duct"))
+            .build());
   }
 
   private static ResizeRequest.Builder createEdit() {

@@ -8,11 +8,13 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.DecisionContext;
+import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
@@ -95,6 +97,10 @@ final class RestorationRules {
     } else if (candidates.isEmpty()) {
       outcome = Outcome.APPLIED;
       writeDownReason(record, DownReason.values()[change.getDownReason()]);
+    } else if (change.getChangesStandby() && retiresStandbyOfExcludedPath(record, candidates)) {
+      outcome = Outcome.APPLIED;
+      log.getWriter().addRetireStandby();
+      log.getWriter().addResize(record.slot(), record.bandwidthMbps(), /* isAwaited= */ false);
     } else {
       outcome =
           pathRules.moveRecord(
@@ -139,6 +145,15 @@ final class RestorationRules {
     return isImprovement(change)
         || change.getChangesStandby()
         || change.getCause() == DecisionCause.LINK_SUSPECT.ordinal();
+  }
+
+  /** A path that has joined an exclusion is no valid candidate, but stays until a detour fits. */
+  private boolean retiresStandbyOfExcludedPath(ReservationRecord record, List<Route> candidates) {
+    PathVersion path = record.getCurrentPath();
+    return path != null
+        && record.getStandbyPath() != null
+        && ExcludedLinks.findFirst(state.getInventory(), record.demand(), path.links()) >= 0
+        && candidates.contains(Routes.createRoute(path.links()));
   }
 
   /** Returns whether the change is deferred. Otherwise the origin's next retry repeats this. */

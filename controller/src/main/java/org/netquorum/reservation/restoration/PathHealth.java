@@ -18,6 +18,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.AvoidedSwitches;
 import org.netquorum.reservation.restoration.RestorationAction.Kind;
+import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.wire.Route;
 
@@ -88,12 +89,14 @@ public final class PathHealth {
         : RestorationAction.NONE;
   }
 
+  /** A refused promotion is repeated at once, so this tests all that admission requires of it. */
   private Kind selectRepair(ReservationRecord record) {
     PathVersion standby = record.getStandbyPath();
     return standby != null
             && record.isPathConfirmed(/* isStandby= */ true)
             && findFailedLink(standby, linkStates::getReportedState) == RestorationAction.NO_LINK
             && !exceedsDelay(record, standby)
+            && ExcludedLinks.findFirst(getInventory(), record.demand(), standby.links()) < 0
         ? Kind.PROMOTE
         : Kind.RESTORE;
   }
