@@ -45,16 +45,22 @@ class PathOracle:
             self.oldest_state_indexes[url] = len(self.states) - 1
             read = self.probes.call_reservation("get", reservation_id)
             actual = read["reply"] if read["outcome"] == "OK" else None
-            if actual == self.held.get(reservation_id) or not self.load_returned_paths():
-                self.probes.expect_equal("a read on any controller returns the last write", actual, self.held.get(reservation_id))
+            expected = self.held.get(reservation_id)
+            if actual != expected and self.load_returned_paths():
+                actual, expected = (each and each["bandwidth_mbps"] for each in (actual, expected))
+            self.probes.expect_equal("a read on any controller returns the last write", actual, expected)
 
-    def load_returned_paths(self):
-        """Returns whether paths have returned to better routes since the last call. If so, reads the reservations again."""
+    def load_returned_paths(self, *written):
+        """Returns whether paths have returned to better routes since the last call. If so, reads the reservations again.
+
+        `written` has the replies of successful writes that `held` lacks.
+        """
         url = self.recorder.urls[0]
         events = self.recorder.read_path("events", url, "/v1/events", {"cause": "REOPTIMIZATION", "page_size": 1000})["reply"]["events"]
         if len(events) == self.known_return_count:
             return False
         self.known_return_count = len(events)
+        expected_mbps = {each["id"]: each["bandwidth_mbps"] for each in (*self.held.values(), *written)}
 
         def read_installed_reservations():
             listed = self.recorder.list_reservations(lambda: url, 1000)["reply"]["reservations"]
@@ -63,6 +69,8 @@ class PathOracle:
             return all(each["state"] == "INSTALLED" for each in listed)
 
         self.probes.expect_equal("returned paths are installed", wait_until(read_installed_reservations, 60), True)
+        self.probes.expect_equal("a return changes no id or bandwidth",
+                                 {key: each["bandwidth_mbps"] for key, each in self.held.items()}, expected_mbps)
         self.states.append(list(self.held.values()))
         return True
 
@@ -118,7 +126,8 @@ class PathOracle:
                 actual[2] in replica_delays):
             print(f"note: delay_us {actual[2]}, not {fitting_us}; the delays that {url} may have found: {replica_delays}")
             expected[2] = actual[2]
-        if actual != expected and self.load_returned_paths():
+        written = [event["reply"]] if event["outcome"] == "OK" else []
+        if actual != expected and self.load_returned_paths(*written):
             return
         self.probes.expect_equal("the outcome and delay equal the oracle's", actual, expected, [event, replica_delays])
         if event["outcome"] == "OK":

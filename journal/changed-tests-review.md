@@ -263,3 +263,33 @@ One CI run on a loaded host failed two checks of the audit, which both assumed t
 - **The path oracle** took over 30 s, and so met the first return of paths to better routes: two resizes had less delay than the oracle's record of them. It now excuses one difference per new `REOPTIMIZATION` event, and then reads all reservations again.
 - **The only writer of an id** got one `REVISION_MISMATCH` while owners were cut off. The history of that run was not kept. The likely cause is a conversion: a new owner reports no link size until it has measured one,
   so a path starts per hop and gets a new revision a moment later. Three repetitions did not show it. The writer now records the id's history after such an error, and only the cause `MAINTENANCE` excuses it; any other cause fails as before, and is named.
+
+## Standby paths, tenants, events and acting on the commit
+
+| Test | Change | Verdict |
+|---|---|---|
+| `InstalledDelivery` | It excused a table miss directly behind any link that had just failed | Weaker, and made after gates seed 2 failed. The behavior is documented ([MINOR-180](MINOR-180-refused-gate.md)). It now also needs a committed gate on that direction |
+| The audit's `PathOracle` | After a return to a better route, it skips one comparison and adopts the listing | Weaker: a lost write would have been adopted. The ids and bandwidths must now equal those written. One outcome and delay per batch of returns is still not compared |
+| The audit's `REVISION_MISMATCH` check | It excuses later revisions whose only cause is `MAINTENANCE` | A narrow excuse for a documented revision; the evidence is the product's own history |
+| `ClientLimitsTest` | A heap of 253 instead of 236 MiB | A limit was raised after a failure. Events cost a quarter of the reservations on such a heap, which the changelog states. The heap is still filled to its limit, and the loads scale with it. Not restored |
+| `FinalAudit` | A timeout of 240 instead of 60 s | Raised after a failure, but 60 s was below the documented two minutes of a return. Not settling is still a violation. Weaker for a run without a repair, and no test checks the two minutes at the reference size |
+| `FinalStateCheck`, `Liveness`, `StatusTest` | Exact rule counts, a required diagnosis, the last logged change of an element | Stricter |
+| `FinalStateCheck`, `ForwardingCheck`, `RefusalCheck`, the audit's `NO_PATH` check | Excuses for protected reservations and lower priorities | Unchanged for plain runs. A switchover is excused by a change of either path at any time of the run. Only the simulator checks a protected `NO_PATH`, and a quarter of the audit's reserves are now protected |
+| `DeploymentIT` | A replaced sentinel instead of a larger pool shows their use | As strict; an empty pool fails it |
+| `reusedLabelsBreakNoPromise` | Further seeds run until a label is reused | The six old seeds keep all checkers. Only the assertion of coverage is easier to meet |
+| `DataPlaneInvariants`, `InstallationTest`, `EarlyRuleTest`, `SwitchoverTest`, `UnconfirmedReleaseTest` | `VisibleIngress` is gone, and waits for visibility became waits for the commit | They asserted the replaced design, not a promise. `BookedIngress` still needs a committed path and rate |
+| Spin models and mutation lists | One model and seven mutations more; two follow their code | None was dropped |
+| `ReservationApiTest`, `SwitchProberTest`, `ForwardingTest`, `MatchConflictTest` | A table limit of 0, a tenth of the probes after a longer warm-up, more batches, a case moved to `TenantTest` | As strict |
+| `bin/test` | Tests in real time have their own stages | The same limits with less competition |
+
+The speed changes were also tested from outside, on controller processes. None gave a wrong answer.
+
+| Change | Method | Result | The method detects |
+|---|---|---|---|
+| Replies and switches at the commit | 5 controllers, one 120 ms away. After each confirmed reply: a get, a listing, a link read, a new watch and two traces. (5, 1) without faults, and (4, 2) with 12 kills, pauses and partitions | 0 of 11,902 checks failed | A build without the second read round: 98 of 816 reads |
+| Less evidence of revalidation | Open vSwitch in userspace with 3,000 cached flows and 12 clients; a frame of a cached flow after each reply | 0 of 754 frames were wrong | `wait_for: COMMITTED`: 137 of 188 |
+| Fewer probes | One owner of 1,800 switches, 300 flapping links, pauses of up to 4 s | No false age or regression in 7,494 reads; the highest age was 401 ms | Not tested |
+| Incremental routing index | 120 switches; dry runs against Dijkstra after each of 129 inventory changes | No wrong refusal or delay in 3,096. 18 avoided a link that had just been added and was not yet verified | Not tested |
+
+By reasoning, a replaced process [cannot hide a confirmation](acting-on-the-commit.md) under the default `tolerated_rollbacks`: a commit that counts unconfirmed members has enough other holders to meet
+any half of the members. With an even N, R = N/2, that setting lowered to s >= 2 and s second processes at once, a leased read could show `COMMITTED` for one lease duration. That was not reproduced.

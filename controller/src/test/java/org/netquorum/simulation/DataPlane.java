@@ -19,6 +19,7 @@ import org.netquorum.api.Node;
 import org.netquorum.api.Payload;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.Topology;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -144,6 +145,12 @@ public final class DataPlane {
   /** Returns the direction that leaves {@code switchId} on {@code port}. */
   public int getDirection(String switchId, int port) {
     return directionsByPort.get(new PortId(getSwitchIndex(switchId), port));
+  }
+
+  /** Returns the direction of the directed link {@code link} of a controller's inventory. */
+  public int getDirection(Inventory inventory, int link) {
+    return getDirection(
+        inventory.getSwitch(inventory.getSource(link)).id(), inventory.getSourcePort(link));
   }
 
   public int getSourceSwitch(int direction) {

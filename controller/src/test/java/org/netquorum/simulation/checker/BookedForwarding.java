@@ -86,7 +86,7 @@ public final class BookedForwarding implements DeploymentObserver {
           path < after.getLength();
           path = after.getNextPath(path)) {
         for (int hop = 0; hop < after.getHopCount(path); hop++) {
-          directions.add(getDirection(inventory, after.getLink(path, hop)));
+          directions.add(dataPlane.getDirection(inventory, after.getLink(path, hop)));
         }
       }
       directionsByCreatedRevision.put(after.getCreatedRevision(), directions);
@@ -96,17 +96,12 @@ public final class BookedForwarding implements DeploymentObserver {
     }
   }
 
-  private int getDirection(Inventory inventory, int link) {
-    return dataPlane.getDirection(
-        inventory.getSwitch(inventory.getSource(link)).id(), inventory.getSourcePort(link));
-  }
-
   private void checkGate(Inventory inventory, Gate gate) {
     closedGateCount += gate.state() == Gate.State.CLOSED ? 1 : 0;
     if (gate.state() == Gate.State.OPEN) {
-      gatedDirections.remove(getDirection(inventory, gate.link()));
+      gatedDirections.remove(dataPlane.getDirection(inventory, gate.link()));
     } else {
-      gatedDirections.add(getDirection(inventory, gate.link()));
+      gatedDirections.add(dataPlane.getDirection(inventory, gate.link()));
     }
     String targetId = inventory.getSwitch(inventory.getTarget(gate.link())).id();
     SwitchTables tables = dataPlane.getSwitch(dataPlane.getSwitchIndex(targetId)).getTables();

@@ -24,6 +24,7 @@ import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.Gate;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.simulation.ClientCall;
@@ -81,6 +82,9 @@ public final class InstalledDelivery implements DeploymentObserver {
   /** By {@code max_delay_us}: the bodies that a committed decision has preempted. */
   private final Set<Long> preempted = new HashSet<>();
 
+  /** The directions for which a committed decision has closed a gate. */
+  private final Set<Integer> gatedDirections = new HashSet<>();
+
   /** Of all reserves so far. Only a reservation of a lower priority may be preempted. */
   private int highestPriority = DemandOptions.LOWEST_PRIORITY;
 
@@ -95,8 +99,18 @@ public final class InstalledDelivery implements DeploymentObserver {
 
   @Override
   public void onProcessStarted(ControllerHost host) {
+    ReservationTable replica = host.getAssembly().getReservations();
     var listener =
         new ReservationTable.Listener() {
+          @Override
+          public void onGatesChanged(List<Gate> gates) {
+            gates.stream()
+                .filter(Gate::needsRule)
+                .forEach(gate ->
+                    gatedDirections.add(
+                        dataPlane.getDirection(replica.getInventory(), gate.link())));
+          }
+
           @Override
           public void onRecordChanged(RecordChange change) {
             EncodedRecord record = change.getAfter();
@@ -105,7 +119,7 @@ public final class InstalledDelivery implements DeploymentObserver {
             }
           }
         };
-    host.getAssembly().getReservations().addListener(listener);
+    replica.addListener(listener);
   }
 
   @Override
@@ -237,7 +251,7 @@ public final class InstalledDelivery implements DeploymentObserver {
                 dataPlane.getSwitchIndex(reservation.getSource()), entry.firstReserve())
             || (trace.result() == PacketTrace.Result.TABLE_MISS
                 && (hasLostTables(trace.lastSwitch(), entry.firstReserve())
-                    || endsBehindFailedLink(trace)))
+                    || endsAtMissingGate(trace)))
             || ((trace.result() == PacketTrace.Result.DROP_RULE
                     || trace.result() == PacketTrace.Result.GATED)
                 && hasLinkFailedSince(entry.firstReserve().getStartNanos() - MAX_REPORT_AGE_NANOS))
@@ -254,8 +268,9 @@ public final class InstalledDelivery implements DeploymentObserver {
   }
 
   /** A port whose gate is not written yet has no segment entry, which stops the same packets. */
-  private boolean endsBehindFailedLink(PacketTrace trace) {
+  private boolean endsAtMissingGate(PacketTrace trace) {
     return !trace.directions().isEmpty()
+        && gatedDirections.contains(trace.directions().getLast())
         && trace.pathRules().stream().noneMatch(rule -> rule.switchIndex() == trace.lastSwitch())
         && !networkHistory.isUsableSince(
             trace.directions().getLast() / 2, nanoClock.getAsLong() - MAX_REPORT_AGE_NANOS);
