@@ -137,3 +137,7 @@ Cores until 90% of the controllers had written their rules, as running / of that
   A split at a quarter of the highest degree would lower that to 0.85 s, for twice the additions and 12% more rules, and was not taken. The busiest ingress matters more: 5,778 changes in this run, and a p99 of 4.8 s offline.
 - A restarted controller was ready after 23 to 33 s at the national size, and a wiped one after 35 s. Controllers held 2.1 to 2.7 GiB.
 - 2.7% of the requests failed in the partition.
+
+## The third question
+
+Does the larger restoration window shorten the national restoration, and what does it cost new requests? And does a run at the reference size pass the final audit?
