@@ -26,3 +26,18 @@ The client drops the wait from a request without its own token.
 
 **A mistake.** `SessionGate` bounds the wait for a lost position per token text. With the hash in that text, sessions with equal positions no longer shared one wait.
 `SessionSimulationTest` noticed it, because its seeded bug took another course. The gate now keys on the token without the hash.
+
+
+**A race in the test's setup.** `TopologyLongPollTest.cancelledPollsFreeTheirSlots` timed out after 300 s in one CI run, in its loop that sends polls until one is refused.
+The setup restored the link and took the token of the first reply that was `UP` and not damped. A link is `UP` before its probes return, and the hash covers `verification`
+and `verified_mtu`. With the token of a `PENDING` reply, each poll correctly returns at once when the link is `VERIFIED`, so the slots never fill.
+
+| Experiment | Result |
+|---|---|
+| Restore a link, without added CPU load | 0 of 6 first `UP` replies were `PENDING` |
+| The old setup, with 16 busy threads on 8 cores | 6 of 40 tokens were of a `PENDING` reply |
+| The loop with such a token, stopped after 10 s | 103,200 polls, all answered, none refused |
+| The loop with the token of a `VERIFIED` reply | 1,100 polls in 70 ms: 1,024 waiting and 76 refused |
+
+The setup now also waits for `VERIFIED` and the largest MTU. The assertions, the timeouts and the controller are unchanged.
+The CI run did not record its token. Its exception, an interrupted synchronous read, is consistent with that loop and not with the wait after the cancellation.

@@ -39,6 +39,7 @@ class TopologyLongPollTest {
   private static final ViewRequest SCOPE =
       ViewRequest.newBuilder().setSwitch("a").setPort(1).build();
   private static final int MAX_WAIT_MILLIS = 50_000;
+  private static final int MAX_VERIFIED_MTU_BYTES = 1526;
 
   private static TestCluster cluster;
   private static EmulatorClient emulators;
@@ -61,9 +62,7 @@ class TopologyLongPollTest {
   void readWorkingLink() throws Exception {
     emulators.setLinkUp("a", 1, true).get();
     token =
-        waitUntil(
-                () -> cluster.connect("c1").getTopology(SCOPE),
-                view -> getState(view) == LinkStatus.State.UP && !view.getLinks(0).getDamped())
+        waitUntil(() -> cluster.connect("c1").getTopology(SCOPE), TopologyLongPollTest::isStable)
             .getSessionToken();
   }
 
@@ -159,6 +158,15 @@ class TopologyLongPollTest {
 
   private ViewRequest createPoll(int waitMillis) {
     return SCOPE.toBuilder().setSessionToken(token).setWaitForChangeMs(waitMillis).build();
+  }
+
+  /** A link is UP before its probes return, and a change of any of these fields ends a poll. */
+  private static boolean isStable(TopologyView view) {
+    LinkStatus link = view.getLinks(0);
+    return link.getState() == LinkStatus.State.UP
+        && !link.getDamped()
+        && link.getVerification() == LinkStatus.Verification.VERIFIED
+        && link.getVerifiedMtu() == MAX_VERIFIED_MTU_BYTES;
   }
 
   private static LinkStatus.State getState(TopologyView view) {
