@@ -148,6 +148,14 @@ class Recorder:
                     "listing", start=start, reply={"reservations": reservations}, **fields)
 
 
+def wait_until_empty(list_errors, timeout_seconds):
+    """Returns the first empty result of `list_errors`, or its last result at the timeout."""
+    deadline = get_time() + timeout_seconds
+    while (errors := list_errors()) and get_time() < deadline:
+        time.sleep(0.1)
+    return errors
+
+
 def wait_until(get_result, timeout_seconds):
     """Returns the first true result of `get_result`, or its last result at the timeout."""
     deadline = get_time() + timeout_seconds

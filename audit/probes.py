@@ -52,7 +52,19 @@ def trace_reservations(cluster, recorder, generator):
 def trace_path(cluster, recorder, reservation, field, *options):
     """The trace of a standby path starts at its second switch."""
     first_index = 0 if field == "path" else 1
-    trace = json.loads(cluster.run_command("trace", reservation["id"], "--json", *options, check=False).stdout)
+
+    def trace_unchanged_reservation():
+        """Returns None if the reservation moved meanwhile, as it does when it returns to a better route."""
+        before = recorder.call_reservation("get", recorder.urls[0], reservation["id"])["reply"]
+        output = cluster.run_command("trace", reservation["id"], "--json", *options, check=False).stdout
+        after = recorder.call_reservation("get", recorder.urls[0], reservation["id"])["reply"]
+        return (before, output) if before.get("state") == "INSTALLED" and before["revision"] == after.get("revision") else None
+
+    result = wait_until(trace_unchanged_reservation, 60)
+    recorder.record_expectation("a traced reservation stays INSTALLED", bool(result), True, reservation)
+    if not result:
+        return
+    reservation, trace = result[0], json.loads(result[1])
     recorder.record_expectation(
         f"the switches forward along the committed {field}",
         [trace.get("outcome"), [[hop["switch"], hop["out_port"]] for hop in trace.get("hops", [])]],

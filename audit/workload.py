@@ -11,7 +11,7 @@ import urllib.parse
 import exclusive_links
 import network
 import watches
-from client import wait_until
+from client import wait_until, wait_until_empty
 
 MAX_CLIENT_COUNT = 1000
 
@@ -213,13 +213,12 @@ class Workload:
                 lambda: url, 10000, url=url, final=True), 60)
             self.recorder.record_expectation(f"{url} answers after the faults", bool(listing), True)
             if listing:
-                wait_until(lambda: not self.list_booking_errors(url), 20)
+                # A path may return to a better route between the two reads of any later comparison.
                 self.recorder.record_expectation(
-                    f"{url} has no leaked or missing booking", self.list_booking_errors(url), [])
+                    f"{url} has no leaked or missing booking", wait_until_empty(lambda: self.list_booking_errors(url), 20), [])
         for watcher in self.watchers if listing else []:
-            wait_until(lambda: not self.compare_watcher(watcher), 20)
             self.recorder.record_expectation(
-                "a resumed watch reaches the final state", self.compare_watcher(watcher), [])
+                "a resumed watch reaches the final state", wait_until_empty(lambda: self.compare_watcher(watcher), 20), [])
 
     def compare_watcher(self, watcher):
         watcher.read_stream()

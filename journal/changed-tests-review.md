@@ -293,3 +293,7 @@ The speed changes were also tested from outside, on controller processes. None g
 
 By reasoning, a replaced process [cannot hide a confirmation](acting-on-the-commit.md) under the default `tolerated_rollbacks`: a commit that counts unconfirmed members has enough other holders to meet
 any half of the members. With an even N, R = N/2, that setting lowered to s >= 2 and s second processes at once, a leased read could show `COMMITTED` for one lease duration. That was not reproduced.
+
+A later run failed the final comparison of bookings on one of its controllers. The six links that differed are two routes from `s9` to `s2`, of 1,126 and 882 us: one path had returned between the listing and the link read.
+The audit waited until a comparison agreed, and then recorded a new one. It now records the one that ended the wait; a leaked booking never agrees. The comparison of watches and the traces had the same race.
+A trace now counts only if the reservation has one revision before and after it, and is compared with that revision's path. Nobody else has reviewed this change.

@@ -75,3 +75,9 @@ the userspace datapath reads each port through a packet socket of 208 KiB, about
 
 The stall reproduces the figure of CI, so the testbed was at fault, as far as one sample can tell. It now enlarges those buffers; the streams and the assertion of no loss are unchanged.
 A failure names the missing frames and the overflows, which tells the two causes apart.
+
+## A guest that hangs while it boots
+
+One CI run waited five minutes for the first call to the virtual machine, with an empty console. A loop of boots on a loaded host hung once in 77, after "Loading compiled-in X.509 certificates", long before any code of the project runs.
+My guess is that the kernel patches its own code there while the second emulated processor executes it. The guest now boots on one processor, and starts the second after its modules are loaded.
+260 boots then had no hang. With the old rate that has a probability of 3%, so it supports the guess and does not prove it.

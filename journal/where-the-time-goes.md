@@ -141,3 +141,26 @@ Cores until 90% of the controllers had written their rules, as running / of that
 ## The third question
 
 Does the larger restoration window shorten the national restoration, and what does it cost new requests? And does a run at the reference size pass the final audit?
+
+## Third table: 1af39581, seed 4406, one run
+
+The machines were slower than before: in every phase one lost 3.0 to 3.6 of its 6 cores, and a calm commit took 76 ms instead of 63. `check` passed, and so did the final audit of 199,942 reservations, 30,000 switches and 240,000 link directions.
+
+| Job | p50 / p99 of the worst region, ms | Limit |
+|---|---|---|
+| Install, calm | 155 / 288 | 114 |
+| Install during the failure | 166 / 1,003 | 114 |
+| Install in the storm | 209 / 3,815 | 114 |
+| Install at 20,000 writes/s; none failed | 282 / 3,748 | 114 |
+| Restore 19,000 paths | 623 / 1,262 | 95 / 335 |
+
+| Ms from the failure until | Paths 50 / 90 / 99% | Controllers 50% / 90% / last |
+|---|---|---|
+| Detected | 115 / 153 / 192 | 136 / 171 / 216 |
+| Proposed | 127 / 190 / 307 | 154 / 224 / 324 |
+| Applied | 464 / 673 / 912 | 850 / 929 / 1,102 |
+| Ingress written | 661 / 1,083 / 1,272 | 1,094 / 1,336 / 1,840, the owner with the most paths |
+
+The largest step is again from the proposal to its application. The larger window took the proposals' p99 from 761 to 307 ms, on another seed.
+
+**The national run has no result.** Its phases ended, but the wait for the restarted controllers took about 100 s longer than before, and my timeout ended the run before the results were collected. So the window's effect at that size is not measured, and the slower end is not explained.
