@@ -163,4 +163,4 @@ The machines were slower than before: in every phase one lost 3.0 to 3.6 of its 
 
 The largest step is again from the proposal to its application. The larger window took the proposals' p99 from 761 to 307 ms, on another seed.
 
-**The national run has no result.** Its phases ended, but the wait for the restarted controllers took about 100 s longer than before, and my timeout ended the run before the results were collected. So the window's effect at that size is not measured, and the slower end is not explained.
+**The national run has no result.** Its phases take 108 s, but the last barrier came after 210 s, and my timeout ended the run before the results were collected. Slow restarts of the killed controllers could cause that, or a slow final listing. So the window's effect at that size is not measured, and the slower end is not explained.
