@@ -297,3 +297,8 @@ any half of the members. With an even N, R = N/2, that setting lowered to s >= 2
 A later run failed the final comparison of bookings on one of its controllers. The six links that differed are two routes from `s9` to `s2`, of 1,126 and 882 us: one path had returned between the listing and the link read.
 The audit waited until a comparison agreed, and then recorded a new one. It now records the one that ended the wait; a leaked booking never agrees. The comparison of watches and the traces had the same race.
 A trace now counts only if the reservation has one revision before and after it, and is compared with that revision's path. Nobody else has reviewed this change.
+
+## SwitchCertificateTest
+
+It expected 2 owned switches after three were refused, and once got 5: a switch without a connection gets an interim owner after 3 s, so the assertion held only on a quick host.
+It now waits for those owners, and then expects 2 reconciled switches. The refusals themselves are still read from the log. Nobody else has reviewed this change.

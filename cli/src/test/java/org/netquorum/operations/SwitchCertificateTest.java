@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.ClusterStatus;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
@@ -41,7 +42,10 @@ class SwitchCertificateTest {
       for (int dpid = 3; dpid <= 5; dpid++) {
         waitUntilLogged("\"CN=switch 1,O=netquorum\" does not name dpid " + dpid);
       }
-      assertEquals(2, client.getStatus().getOwnedSwitchCount());
+      // The refused switches get an interim owner, which has no connection to them.
+      ClusterStatus owned =
+          waitUntil(client::getStatus, status -> status.getOwnedSwitchCount() == 5);
+      assertEquals(2, owned.getReconciledSwitchCount());
 
       revokeCertificate("stolen/certificate.pem").assertSuccess();
       waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 0);
