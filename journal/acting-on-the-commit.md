@@ -12,7 +12,7 @@ its own ownership entry, and the previous owner acts on nothing after that entry
 | Option | Judgment |
 |---|---|
 | Keep it | Costs the difference between W and a majority in every installation |
-| Reply from the ingress owner's notice | [Was wrong](WRONG-1-replies-precede-the-log.md) |
+| Reply from the ingress owner's notice | [Was wrong](bugs/WRONG-1-replies-precede-the-log.md) |
 | A read of an unconfirmed record waits for its confirmation | Would block for as long as a switch is silent |
 | **Reply at the commit of the confirmation; a read that finds its record unconfirmed asks a majority** | Chosen |
 

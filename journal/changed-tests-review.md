@@ -227,7 +227,7 @@ This review did not rerun the deleted scripts.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `InstalledDelivery` | It excused a table miss at a removed link | Weaker, and it hid [WRONG-220](WRONG-220-removal-breaks-segments.md). The excuse is deleted |
+| `InstalledDelivery` | It excused a table miss at a removed link | Weaker, and it hid [WRONG-220](bugs/WRONG-220-removal-breaks-segments.md). The excuse is deleted |
 | `InstalledDelivery` | It excused every drop of a lower priority | Weaker. It now also needs a committed preemption of that reservation |
 | `InstalledDelivery`, `CorrectEgress`, `LinkCapacity`, `ForwardingCheck` | A gate counts as a drop, and its link carries nothing | The same conditions as for a drop rule. The gated link is unusable, and `BookedForwarding` is new |
 | `BandwidthScenarioTest` | The limits moved from the downlinks to the leader's connections | Another workload. The old one is back beside it, with its throughput and recovery assertions. Readiness under a saturated downlink is still not asserted |
@@ -268,7 +268,7 @@ One CI run on a loaded host failed two checks of the audit, which both assumed t
 
 | Test | Change | Verdict |
 |---|---|---|
-| `InstalledDelivery` | It excused a table miss directly behind any link that had just failed | Weaker, and made after gates seed 2 failed. The behavior is documented ([MINOR-180](MINOR-180-refused-gate.md)). It now also needs a committed gate on that direction |
+| `InstalledDelivery` | It excused a table miss directly behind any link that had just failed | Weaker, and made after gates seed 2 failed. The behavior is documented ([MINOR-180](bugs/MINOR-180-refused-gate.md)). It now also needs a committed gate on that direction |
 | The audit's `PathOracle` | After a return to a better route, it skips one comparison and adopts the listing | Weaker: a lost write would have been adopted. The ids and bandwidths must now equal those written. One outcome and delay per batch of returns is still not compared |
 | The audit's `REVISION_MISMATCH` check | It excuses later revisions whose only cause is `MAINTENANCE` | A narrow excuse for a documented revision; the evidence is the product's own history |
 | `ClientLimitsTest` | A heap of 253 instead of 236 MiB | A limit was raised after a failure. Events cost a quarter of the reservations on such a heap, which the changelog states. The heap is still filled to its limit, and the loads scale with it. Not restored |

@@ -22,7 +22,7 @@ A stale label can be allocated again only on a link whose 524,272 labels have wr
 back in the inventory and reports its ports. Its owner has fenced it by then, and is deleting the stale rule.
 Until then, its old traffic would follow the new path. A review left this open. Holding the labels needs replicated state that
 only the switch's return frees, which is the leak that removal exists to end. Reporting ports only after the reconciliation
-would delay the view in every failover. It was [closed later](MINOR-9-stale-link-labels.md).
+would delay the view in every failover. It was [closed later](bugs/MINOR-9-stale-link-labels.md).
 
 Removal made four statements false that relied on a growing inventory. Each needed a change:
 

@@ -5,8 +5,8 @@
 A full table was discovered only after the commit. Restoration then had to find out whether a reservation's own old rules blocked its new
 ones. That took six predicates (`isDeadlocked`, `mayBlockOwnPath`, `findReturnPath`, `awaitsDestination`, `needsTeardown`,
 `isBlockedByOwnRules`), reports from the owner of the ingress, and a way back to an earlier path. Each fix had added a case, and three bugs
-remained: [OUTAGE-57](OUTAGE-57-lost-rule-deadlocks-refused-move.md), [MINOR-17](MINOR-17-teardown-is-not-withdrawn.md) and
-[MINOR-24](MINOR-24-full-tables-repeat-teardowns.md). Their common cause: the decision depended on what one controller had seen of a switch,
+remained: [OUTAGE-57](bugs/OUTAGE-57-lost-rule-deadlocks-refused-move.md), [MINOR-17](bugs/MINOR-17-teardown-is-not-withdrawn.md) and
+[MINOR-24](bugs/MINOR-24-full-tables-repeat-teardowns.md). Their common cause: the decision depended on what one controller had seen of a switch,
 which the leader could not check.
 
 ## Options

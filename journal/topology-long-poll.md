@@ -1,7 +1,7 @@
 # Following the topology without a stream (ends WRONG-39)
 
 **Problem.** A gRPC library buffers a stream's messages, so a slow watcher read link states that were 22 s old, labelled 199 ms.
-[The bug's record](WRONG-39-slow-grpc-watcher-gets-old-states.md) shows that the controller can neither see nor correct that.
+[The bug's record](bugs/WRONG-39-slow-grpc-watcher-gets-old-states.md) shows that the controller can neither see nor correct that.
 
 **Decision.** A unary read that waits. The client asks for each reply, so at most one exists, and it is read after the wait.
 

@@ -95,7 +95,7 @@ Does the national size start with twice the emulator hosts, and without the star
 
 ## Second table: bf3bf994, one run each
 
-13 machines with 6 cores per region. The two that lost the most time in a probe of 12 s were left out, 4 run emulators, 6 controllers and one the load. The first attempt ended in [CRASH-320](CRASH-320-aot-cache-holds-machine-code.md).
+13 machines with 6 cores per region. The two that lost the most time in a probe of 12 s were left out, 4 run emulators, 6 controllers and one the load. The first attempt ended in [CRASH-320](bugs/CRASH-320-aot-cache-holds-machine-code.md).
 The probe removed the worst machines only: in each phase some machine still lost 1.3 to 3.8 cores, the leader among them. All three histories passed `check`, without the final audit.
 
 | Job, p50 / p99 of the worst region in ms | Reference, seed 4403 | 10% protected and no rule limit, seed 4404 | National, seed 4402 | Limit |

@@ -5,7 +5,7 @@ import org.netquorum.consensus.Timing;
 
 /**
  * The follower of its own region from which a lagging follower gets its entries, so that a
- * congested leader sends no further copy of them (journal/OUTAGE-1-overload-collapse.md).
+ * congested leader sends no further copy of them (journal/bugs/OUTAGE-1-overload-collapse.md).
  */
 final class CatchUpSource {
   /** The connection from the leader may still be the cause of the lag when that has ended. */

@@ -17,7 +17,7 @@ import org.netquorum.runtime.Scheduler;
  * leader cannot supersede every attempt from a distant controller. A write returns with a fence
  * that covers its own rejection, and so those of all writes ahead of it. A turn that is not used
  * delays other writes, but never makes their callers repeat them. Its timeout affects only progress
- * (journal/LOSS-4-abandoned-writes.md).
+ * (journal/bugs/LOSS-4-abandoned-writes.md).
  */
 final class SupersededRetries {
   /**

@@ -12,8 +12,8 @@ import org.netquorum.model.TrafficMatch;
 
 /**
  * Keeps other traffic off the port, or the VLAN of a port, to which an Ethernet service delivers
- * (journal/MINOR-201-egress-ports-are-not-exclusive.md). It counts the egresses of all records by a
- * hash, so that the records of a switch are read only if one of them probably conflicts.
+ * (journal/bugs/MINOR-201-egress-ports-are-not-exclusive.md). It counts the egresses of all records
+ * by a hash, so that the records of a switch are read only if one of them probably conflicts.
  */
 final class EgressIndex {
   // Keys in addition to the VLAN ids, under which only Ethernet services are counted.

@@ -11,7 +11,7 @@ import org.netquorum.southbound.openflow.FlowMatch;
  * Makes Open vSwitch update the counters of its tunnel and patch ports. They get the bytes of
  * cached flows only in a revalidation, which follows each flow-mod, even one that changes nothing.
  * Once that flow-mod is revalidated, they include all earlier packets. See
- * journal/WRONG-66-tunnel-counters.md.
+ * journal/bugs/WRONG-66-tunnel-counters.md.
  */
 final class CounterRefresher {
   /** Refreshes overlap, so that the counters of a slow switch are read after every round. */

@@ -22,5 +22,5 @@ Unused meters with an earlier burst, and those of orphan rules, used to stay for
 **Cost.** A field in assignments, snapshots and backups. Release 0.2.0 logged no settings, so a change of them during the upgrade leaves its meters unused.
 A meter of ours stays on the switch for good if another writer changes its format in the 10 s before a takeover or its deletion, and at each takeover if a switch lists another burst than it was given.
 
-**Limit.** A foreign meter with an id in our range and exactly such settings is taken for ours ([meter-ids.md](meter-ids.md)).
+**Limit.** A foreign meter with an id in our range and exactly such settings is taken for ours ([meter-ids.md](../meter-ids.md)).
 Logging the ids would narrow that but not end it, since another writer can delete our meter and add an equal one with its id.

@@ -24,4 +24,4 @@ OpenFlow can do neither of the last two, so the controller has no fix. The deplo
 
 **Test.** `known-issues/run WRONG-55` is expected to fail.
 
-**Since 0.4.0** admission refuses overlapping prefixes on such versions; see [match-overlaps.md](match-overlaps.md). The script became `DatapathContract.overlappingPrefixesAreAcceptedOnlyOnAFixedVersion`.
+**Since 0.4.0** admission refuses overlapping prefixes on such versions; see [match-overlaps.md](../match-overlaps.md). The script became `DatapathContract.overlappingPrefixesAreAcceptedOnlyOnAFixedVersion`.

@@ -8,4 +8,4 @@
 
 **Test.** `FullTableTest.unusedRulesOfBlockedMovesDisplaceConfirmedPathsAfterARestart` asserts the symptom.
 
-**Fixed** by the first of those; see [table-occupancy.md](table-occupancy.md). The test now asserts that no confirmed path is displaced.
+**Fixed** by the first of those; see [table-occupancy.md](../table-occupancy.md). The test now asserts that no confirmed path is displaced.

@@ -25,7 +25,7 @@ Its count case fails if a removal is not counted, but passes with a scan, so no 
 
 ## At 1,300,000 reservations
 
-The stale view at the start of `bench`'s workload was [OUTAGE-290](OUTAGE-290-meter-audit-rereads-tables.md), and the endless takeovers can come from [rebalancing](rebalancing-rate.md). The rule audit also [blocked the thread](national-failure.md).
+The stale view at the start of `bench`'s workload was [OUTAGE-290](OUTAGE-290-meter-audit-rereads-tables.md), and the endless takeovers can come from [rebalancing](../rebalancing-rate.md). The rule audit also [blocked the thread](../national-failure.md).
 
 With these fixed, three controllers and the emulator shared 5 cores of a host with a load average of 60. After a restart, 936 switches were rebalanced in 135 rounds, and none moved back.
 A run of 150 s at 2,000 requests/s then had a stale view in its first 25 s, presumably while the JVMs compiled, and once more when 21 watchers started. That run had no flight recording, so neither cause is confirmed.

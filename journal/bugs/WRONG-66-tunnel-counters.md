@@ -33,7 +33,7 @@ The rate omits what the tunnel loses. Above about 30,000 cached flows the age ca
 
 ## The end of a revalidation
 
-The age above assumed that a round ends within one poll period. The [evidence for confirmations](revalidation-evidence.md) shows a complete round that began after a flow-mod, and such a round has credited every earlier packet.
+The age above assumed that a round ends within one poll period. The [evidence for confirmations](../revalidation-evidence.md) shows a complete round that began after a flow-mod, and such a round has credited every earlier packet.
 A poll therefore waits for the same `FlowCache` as a confirmation, and its age starts at its own flow-mod. The timer of 20 ms is gone.
 
 | Option | Why not, or why |
