@@ -10,7 +10,7 @@ import org.netquorum.model.Member;
 import org.netquorum.quorum.QuorumRules;
 
 /**
- * The settings of a {@link ConsensusModule}.
+ * The settings of a {@code ConsensusModule}.
  *
  * @param members the members to contact until the log provides the current ones
  * @param toleratedRollbacks see {@link QuorumRules#isQuorum}

@@ -7,7 +7,7 @@ package org.netquorum.consensus;
 public final class ControllerStoppedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  ControllerStoppedException(String message) {
+  public ControllerStoppedException(String message) {
     super(message, null, false, false);
   }
 }

@@ -12,10 +12,10 @@ public final class Timing {
   public static final long ELECTION_TIMEOUT_NANOS = 500 * MILLISECOND;
 
   /** Replaces the election timeout while the failure detector reports the leader as dead. */
-  static final long DEAD_LEADER_TIMEOUT_NANOS = 150 * MILLISECOND;
+  public static final long DEAD_LEADER_TIMEOUT_NANOS = 150 * MILLISECOND;
 
   /** A leader that has not heard from a quorum for this long steps down. */
-  static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
+  public static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
 
   /** A voter that has not stored an entry this long after its commit is stalled. */
   public static final long STALL_TIMEOUT_NANOS = 1000 * MILLISECOND;
@@ -33,7 +33,7 @@ public final class Timing {
   public static final long LEASE_TICKS = Math.ceilDiv(LEASE_NANOS * 11 / 10, TICK_NANOS) + 1;
 
   /** The interval between announcements to one peer. */
-  static final long ANNOUNCEMENT_TICKS = ELECTION_TIMEOUT_NANOS / TICK_NANOS;
+  public static final long ANNOUNCEMENT_TICKS = ELECTION_TIMEOUT_NANOS / TICK_NANOS;
 
   /**
    * Within this time a running peer has redialed, which takes up to 1.25 s, and announced itself.
@@ -47,7 +47,7 @@ public final class Timing {
    * an fsync and a few messages, so this bounds the cluster's total at 16,000 fsyncs per second.
    * Below 1 ms, more batches cost much CPU and save little time.
    */
-  static long getMinBatchIntervalNanos(int memberCount) {
+  public static long getMinBatchIntervalNanos(int memberCount) {
     return Math.max(MILLISECOND, memberCount * 62_500L);
   }
 
@@ -55,7 +55,7 @@ public final class Timing {
    * Returns the time between batches of the log. An entry waits for half of it on average, so a
    * distant majority allows fewer batches for 1/16 of its round trip (journal/batch-interval.md).
    */
-  static long getBatchIntervalNanos(int memberCount, long majorityRoundTripNanos) {
+  public static long getBatchIntervalNanos(int memberCount, long majorityRoundTripNanos) {
     return Math.max(
         getMinBatchIntervalNanos(memberCount),
         Math.min(3 * MILLISECOND, majorityRoundTripNanos / 8));

@@ -15,7 +15,7 @@ public record GatedLinkStates(
   }
 
   /** Such a link works as soon as its ingress answers, so it justifies no refusal. */
-  static LinkStateTable forSearches(LinkStateTable view, Supplier<PortGates> gates) {
+  public static LinkStateTable forSearches(LinkStateTable view, Supplier<PortGates> gates) {
     return new GatedLinkStates(view, gates, LinkState.UNREACHABLE);
   }
 

@@ -14,7 +14,8 @@ import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 
 /** Runs the searches of admission with the planner that origins use, and counts their results. */
-record LeaderPathSearch(PathPlanner planner, ReservationCounters counters) implements PathSearch {
+public record LeaderPathSearch(PathPlanner planner, ReservationCounters counters)
+    implements PathSearch {
   @Override
   public PathResult findPath(LinkBookings bookings, PathRequirement path) {
     PathResult result = planner.findBestPath(bookings, path);

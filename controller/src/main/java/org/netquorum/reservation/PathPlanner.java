@@ -64,7 +64,7 @@ public final class PathPlanner {
   private final AvoidedSwitches avoidedSwitches;
   private final StandbyPlanner standbyPlanner;
 
-  PathPlanner(
+  public PathPlanner(
       Function<Inventory, PathFinder> pathFinders,
       LinkStateTable linkStates,
       SwitchStateTable switchStates) {

@@ -48,7 +48,7 @@ public final class ReservationLog {
   private long lastReadyNanos;
   private int heldReplyCount;
 
-  ReservationLog(
+  public ReservationLog(
       ReplicatedLog log,
       ReservationStateMachine state,
       RemovalBarrier removals,

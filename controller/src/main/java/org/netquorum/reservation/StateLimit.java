@@ -27,7 +27,8 @@ public final class StateLimit {
   private final Supplier<Heap> smallestHeap;
   private final IntSupplier memberCount;
 
-  StateLimit(ReservationStateMachine state, Supplier<Heap> smallestHeap, IntSupplier memberCount) {
+  public StateLimit(
+      ReservationStateMachine state, Supplier<Heap> smallestHeap, IntSupplier memberCount) {
     this.memberCount = memberCount;
     this.state = state;
     this.smallestHeap = smallestHeap;

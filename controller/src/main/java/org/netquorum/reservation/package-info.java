@@ -1,6 +1,6 @@
 /**
- * The reservation logic around the state machine: path planning, proposals and their retries,
- * replies, retirement and restoration. It runs on the state thread and does no I/O.
+ * What writes, restoration and inventory changes share: path planning, access to the log, limits
+ * and counters. The reservation logic runs on the state thread and does no I/O.
  */
 @NullMarked
 package org.netquorum.reservation;

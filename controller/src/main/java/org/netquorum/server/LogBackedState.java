@@ -7,7 +7,7 @@ import org.netquorum.model.OwnerTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.RemovalBarrier;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.view.ReplicatedState;
+import org.netquorum.view.read.ReplicatedState;
 
 /** Gives the view the inventory and the epochs, and verifies them by linearizable reads. */
 record LogBackedState(

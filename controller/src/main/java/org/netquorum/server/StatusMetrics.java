@@ -21,7 +21,7 @@ import org.netquorum.model.Grant;
 import org.netquorum.model.StateClass;
 import org.netquorum.policy.PolicyRunner;
 import org.netquorum.reservation.ReservationCounters;
-import org.netquorum.reservation.ReservationManager;
+import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.status.NetworkFault;
 import org.netquorum.server.status.NetworkMonitor;

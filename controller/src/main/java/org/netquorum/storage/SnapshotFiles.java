@@ -16,7 +16,7 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.log.LogStorage;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
+import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.storage.wire.SnapshotRecord;
 
 /**

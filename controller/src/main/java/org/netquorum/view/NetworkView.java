@@ -22,27 +22,30 @@ import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.view.feed.FeedExchange;
-import org.netquorum.view.feed.FeedPublisher;
 import org.netquorum.view.feed.FeedRepair;
 import org.netquorum.view.feed.FeedStore;
 import org.netquorum.view.feed.QuorumReader;
 import org.netquorum.view.feed.QuorumWriter;
+import org.netquorum.view.feed.SwitchTable;
+import org.netquorum.view.feed.TopologyTable;
 import org.netquorum.view.load.LoadPoller;
 import org.netquorum.view.load.LoadReader;
 import org.netquorum.view.load.LoadReplica;
 import org.netquorum.view.load.LoadSnapshot;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
+import org.netquorum.view.publisher.FeedPublisher;
 import org.netquorum.view.read.ReadAdmission;
 import org.netquorum.view.read.ReadWaiters;
+import org.netquorum.view.read.ReplicatedState;
 import org.netquorum.view.read.SessionGate;
 import org.netquorum.view.read.SessionToken;
 import org.netquorum.view.read.StateVerifier;
 import org.netquorum.view.read.ViewRead;
 import org.netquorum.view.topology.LinkEvaluator;
-import org.netquorum.view.topology.SwitchTable;
 import org.netquorum.view.topology.TopologyReader;
 import org.netquorum.view.topology.TopologyReader.RetryMode;
 import org.netquorum.view.topology.TopologySnapshot;
-import org.netquorum.view.topology.TopologyTable;
 import org.netquorum.view.wire.LoadReply;
 import org.netquorum.view.wire.LoadRequest;
 import org.netquorum.view.wire.ViewMessage;
@@ -58,7 +61,6 @@ public final class NetworkView implements WeakQuorums {
   /** The first change is sent at once, and later ones at most this often. */
   private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
 
-  public static final int MAX_PENDING_READS = 1024;
   private static final int MAX_PROBE_EXTENSION_MILLIS = 140;
 
   private final Scheduler scheduler;
@@ -80,7 +82,7 @@ public final class NetworkView implements WeakQuorums {
   private final LoadReplica loadReplica;
   private final LoadReader loadReader;
   private final ReadAdmission admission;
-  private final Semaphore readPermits = new Semaphore(MAX_PENDING_READS);
+  private final Semaphore readPermits = new Semaphore(ViewRead.MAX_PENDING_COUNT);
   private int topologyReadQuorum = 1;
   private boolean flushPending;
   private long flushedNanos = ViewClock.NEVER;
@@ -233,7 +235,8 @@ public final class NetworkView implements WeakQuorums {
     if (!readPermits.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new ApiException(
-              Reason.OVERLOADED, MAX_PENDING_READS + " view reads are already in progress"));
+              Reason.OVERLOADED,
+              ViewRead.MAX_PENDING_COUNT + " view reads are already in progress"));
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     result.whenComplete((_, _) -> readPermits.release());

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.request.WriteStart;
 import org.netquorum.reservation.state.ReservationKeys;

@@ -38,6 +38,7 @@ import org.netquorum.reservation.TruthfulReplies.Write;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.ProposalExchange;
 import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;

@@ -16,6 +16,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.request.WriteStart;
 import org.netquorum.reservation.wire.Request;

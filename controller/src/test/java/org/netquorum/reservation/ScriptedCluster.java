@@ -42,6 +42,7 @@ import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LegRole;
+import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;

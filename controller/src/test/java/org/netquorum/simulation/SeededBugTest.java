@@ -52,7 +52,7 @@ class SeededBugTest {
             ~ Reason.NO_QUORUM ~ Reason.NO_CAPACITY
           CatchUpFirst ~ ROLL_BACK_DISK ~ report an empty state as current ~ server/status/Readiness \
             ~ !caughtUp && log.isReady() ~ true
-          StoppableMinority ~ DRAIN ~ count drained members as working ~ consensus/configuration/DrainManager \
+          StoppableMinority ~ DRAIN ~ count drained members as working ~ consensus/reconfiguration/DrainManager \
             ~ !newest.stored().containsDrains(id) ~ true
           TimelyAnswers ~ LINK_FAILURE ~ never answer a failed call ~ server/service/Replies \
             ~ sendError(observer, failure); ~ ;

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.consensus.election.ClusterBootstrap;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage.Condition;
+import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.Vote;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.model.Member;
 
 class FileLogStorageTest {

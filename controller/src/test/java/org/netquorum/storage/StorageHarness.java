@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
+import org.netquorum.consensus.log.SnapshotInfo;
 
 /** A recovered storage with small segments, whose callbacks run on the test's thread. */
 final class StorageHarness implements AutoCloseable {

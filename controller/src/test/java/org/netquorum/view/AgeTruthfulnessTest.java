@@ -13,6 +13,8 @@ import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 import org.netquorum.view.SimulatedNetwork.Node;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.ViewMessage;
 
 /** Compares age labels with the true event times under faults. */

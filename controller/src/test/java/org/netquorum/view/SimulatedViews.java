@@ -24,6 +24,8 @@ import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
 import org.netquorum.view.SimulatedNetwork.Node;
+import org.netquorum.view.peer.ViewClock;
+import org.netquorum.view.read.ReplicatedState;
 
 /**
  * The views of all controllers, and switches that record the true history of their links. Link

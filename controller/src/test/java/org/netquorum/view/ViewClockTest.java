@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.netquorum.view.peer.ViewClock;
 
 class ViewClockTest {
   @Test

@@ -44,6 +44,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.server.api.ApiServer;
 import org.netquorum.server.api.JsonMessageWriter;
 import org.netquorum.server.service.ViewGrpcService;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.read.LinkWriter;
 import org.netquorum.view.read.ReplyLabel;
 import org.netquorum.view.read.ViewReply;

@@ -13,7 +13,7 @@ public record AdminCall(
    * Returns false, and fails the call, if its token is revoked. That can happen during any wait, so
    * call it in the task that appends the call's entry.
    */
-  boolean checkToken() {
+  public boolean checkToken() {
     boolean isValid = tokenValidator.test(request.getTokenId());
     if (!isValid) {
       fail(Reason.OVERLOADED, "the leader cannot verify the bearer token");

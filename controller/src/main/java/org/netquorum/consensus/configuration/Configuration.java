@@ -78,7 +78,7 @@ public record Configuration(
     return stored.getOutgoingMembersCount() > 0;
   }
 
-  boolean isChangingMembers() {
+  public boolean isChangingMembers() {
     return isJoint() || stored.getJoiningMembersCount() > 0;
   }
 

@@ -1,4 +1,4 @@
-/** Members, incarnations and quorum sizes, and their changes. */
+/** Members, incarnations and quorum sizes, as the log records them. */
 @NullMarked
 package org.netquorum.consensus.configuration;
 

@@ -2,10 +2,11 @@ package org.netquorum.consensus.election;
 
 import java.util.List;
 import java.util.function.Predicate;
-import org.netquorum.consensus.PeerRegistry;
-import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.configuration.MemberCodec;
+import org.netquorum.consensus.replica.Confirmation;
+import org.netquorum.consensus.replica.PeerRegistry;
+import org.netquorum.consensus.replica.Replica;
 import org.netquorum.model.Member;
 import org.netquorum.quorum.Participation;
 import org.netquorum.quorum.QuorumRules;

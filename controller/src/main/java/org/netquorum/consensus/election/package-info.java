@@ -1,4 +1,7 @@
-/** Decides who may lead: confirmation after a boot, the order of candidates, and transfers. */
+/**
+ * The parts of an election beside the vote: bootstrap, catch-up of candidates, diagnosis and
+ * leadership transfer.
+ */
 @NullMarked
 package org.netquorum.consensus.election;
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.netquorum.consensus.snapshot.ByteQueue;
 
 /**
  * The newest entries, in a ring buffer that also gives the size of any range. It holds no object

@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.netquorum.consensus.Timing;
-import org.netquorum.consensus.WireCodec;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
 import org.netquorum.consensus.wire.LogPosition;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /**
  * The durable state of one controller: vote, log and newest snapshot.

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
 import org.netquorum.consensus.wire.LogPosition;
 
 /**

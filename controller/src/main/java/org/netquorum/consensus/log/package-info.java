@@ -1,4 +1,4 @@
-/** The local log, its cache, and the interfaces of its storage. */
+/** The local log, its cache, the encoding of entries, and the interfaces of its storage. */
 @NullMarked
 package org.netquorum.consensus.log;
 

@@ -1,4 +1,4 @@
-/** Linearizable reads by quorum, and the leases of small read quorums. */
+/** Linearizable reads by quorum, and the granting of leases for small read quorums. */
 @NullMarked
 package org.netquorum.consensus.read;
 

@@ -1,10 +1,11 @@
 package org.netquorum.consensus.replication;
 
 import java.util.Arrays;
-import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.StrongClasses;
 import org.netquorum.consensus.configuration.Configuration;
-import org.netquorum.consensus.election.Confirmation;
+import org.netquorum.consensus.replica.CommitTracker;
+import org.netquorum.consensus.replica.Confirmation;
+import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.ReplicaStatus;
 import org.netquorum.model.Member;

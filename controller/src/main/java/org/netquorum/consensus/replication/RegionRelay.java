@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import org.netquorum.consensus.Replica;
+import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.AckBatch;
 import org.netquorum.consensus.wire.FrontierNotice;

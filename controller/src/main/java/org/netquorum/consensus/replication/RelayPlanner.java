@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.netquorum.consensus.ConsensusOptions;
-import org.netquorum.consensus.Replica;
+import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.wire.RelayGroup;
 import org.netquorum.consensus.wire.RelayPlan;
 import org.netquorum.quorum.QuorumRules;

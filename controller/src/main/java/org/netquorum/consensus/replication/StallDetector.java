@@ -3,8 +3,9 @@ package org.netquorum.consensus.replication;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
-import org.netquorum.consensus.Replica;
 import org.netquorum.consensus.Timing;
+import org.netquorum.consensus.replica.CommitTracker;
+import org.netquorum.consensus.replica.Replica;
 import org.netquorum.model.Member;
 import org.netquorum.quorum.QuorumRules;
 

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.LogAdministration.LogStatus;
+import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.model.StateClass;
 import org.netquorum.server.wire.ProbeAnnouncement;
 

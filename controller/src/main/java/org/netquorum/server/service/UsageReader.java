@@ -15,7 +15,7 @@ import org.netquorum.southbound.session.UsageSampler;
 import org.netquorum.southbound.wire.UsageRequest;
 import org.netquorum.southbound.wire.UsageSample;
 import org.netquorum.view.NetworkView;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * Asks the owner of each ingress of a reservation for its traffic. The counters are read after the

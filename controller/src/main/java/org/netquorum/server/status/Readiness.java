@@ -1,8 +1,8 @@
 package org.netquorum.server.status;
 
-import org.netquorum.consensus.ConsensusModule;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.Timing;
+import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.Scheduler;
 import org.slf4j.Logger;

@@ -3,7 +3,7 @@ package org.netquorum.view.feed;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import org.netquorum.model.Member;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.FeedCursor;
 import org.netquorum.view.wire.FeedDelta;
 

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.netquorum.model.Member;
-import org.netquorum.view.Peers;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * Fetches the feeds that the relays do not deliver, as in a partial partition: from their owner, or

@@ -7,10 +7,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.view.Peers;
-import org.netquorum.view.ViewClock;
-import org.netquorum.view.topology.SwitchTable;
-import org.netquorum.view.topology.TopologyTable;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.FeedCursor;
 import org.netquorum.view.wire.SwitchReport;
 import org.netquorum.view.wire.ViewMessage;
@@ -65,7 +63,7 @@ public final class FeedStore {
   }
 
   /** Publishes a report of this controller under the next sequence. */
-  void publishReport(SwitchReport.Builder report) {
+  public void publishReport(SwitchReport.Builder report) {
     applyReport(localFeed, Report.encode(report.setSequence(advanceLocalSequence()).build()));
   }
 
@@ -74,7 +72,7 @@ public final class FeedStore {
     return ++localFeed.sequence;
   }
 
-  void advanceWatermark(Feed feed, long lastVerifiedNanos) {
+  public void advanceWatermark(Feed feed, long lastVerifiedNanos) {
     if (lastVerifiedNanos > feed.lastVerifiedNanos) {
       feed.lastVerifiedNanos = lastVerifiedNanos;
       feed.refreshedTick = clock.getTick();

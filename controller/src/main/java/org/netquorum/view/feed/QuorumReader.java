@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.view.Peers;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.ViewMessage;
 
 /**

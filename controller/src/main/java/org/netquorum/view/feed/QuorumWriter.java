@@ -3,8 +3,8 @@ package org.netquorum.view.feed;
 import java.util.Arrays;
 import java.util.List;
 import org.netquorum.model.Member;
-import org.netquorum.view.Peers;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.FeedCursor;
 import org.netquorum.view.wire.ViewMessage;
 

@@ -5,7 +5,6 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.view.topology.SwitchDetails;
 import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 

@@ -1,4 +1,7 @@
-/** Publishes what the owned switches report, and replicates these feeds between controllers. */
+/**
+ * Stores and replicates the feeds of switch reports, and keeps the link and switch tables that
+ * follow from them.
+ */
 @NullMarked
 package org.netquorum.view.feed;
 

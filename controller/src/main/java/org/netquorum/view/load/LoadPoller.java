@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.netquorum.model.PortCounters;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.LoadSample;
 
 /**

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * Finds the interval over which the counters of one switch give a rate. A switch reads its counters

@@ -1,6 +1,6 @@
 package org.netquorum.view.load;
 
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 import org.netquorum.view.wire.LoadSample;
 
 /** A load sample, and a local time that its counters are no older than. */

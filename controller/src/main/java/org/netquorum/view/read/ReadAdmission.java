@@ -8,7 +8,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * Resolves the scope of a read in an inventory that is at least as new as the session's and, unless

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /** The reads that wait for a condition, each until more than the age bound has elapsed. */
 public final class ReadWaiters {

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * A reply that is read again if it has aged in the queue of its encoder. A burst of reads takes its

@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /** The parts that topology and load replies share. Immutable, and usable on any thread. */
 public record ReplyLabel(

@@ -7,10 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import org.netquorum.client.wire.Session;
-import org.netquorum.view.ViewClock;
 import org.netquorum.view.feed.Feed;
 import org.netquorum.view.feed.FeedStore;
-import org.netquorum.view.topology.TopologyTable;
+import org.netquorum.view.feed.TopologyTable;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * Holds a read until the local replica is at least as new as its session token.

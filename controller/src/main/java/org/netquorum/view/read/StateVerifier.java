@@ -2,9 +2,8 @@ package org.netquorum.view.read;
 
 import java.util.concurrent.Executor;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.view.Peers;
-import org.netquorum.view.ReplicatedState;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
 
 /**
  * Tracks the last time at which the local inventory and ownership epochs were known to be current.

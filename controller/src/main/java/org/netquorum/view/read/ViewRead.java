@@ -3,7 +3,7 @@ package org.netquorum.view.read;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.peer.ViewClock;
 
 /** An admitted read whose scope is resolved and whose session token the local replica satisfies. */
 public record ViewRead<T>(
@@ -12,6 +12,8 @@ public record ViewRead<T>(
     SessionToken token,
     boolean partial,
     CompletableFuture<T> result) {
+  /** The limit of reads in progress at one controller. */
+  public static final int MAX_PENDING_COUNT = 1024;
 
   /** Without {@code partial}, the age of the reply includes that of the inventory. */
   public ReplyLabel createLabel(

@@ -2,9 +2,10 @@ package org.netquorum.view.topology;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.netquorum.view.NetworkView;
-import org.netquorum.view.Peers;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.feed.TopologyTable;
+import org.netquorum.view.peer.Peers;
+import org.netquorum.view.peer.ViewClock;
+import org.netquorum.view.read.ViewRead;
 import org.netquorum.view.read.ViewScope;
 
 /**
@@ -17,7 +18,7 @@ public final class FreshnessGate {
       1500 * ViewClock.MILLISECOND_NANOS / ViewClock.TICK_NANOS;
 
   /** Leaves half of the read permits to scopes that are fresh. */
-  private static final int MAX_WAITER_COUNT = NetworkView.MAX_PENDING_READS / 2;
+  private static final int MAX_WAITER_COUNT = ViewRead.MAX_PENDING_COUNT / 2;
 
   /** The check resumes at {@code position}, the switch that was late in the previous one. */
   private record Waiter(ViewScope scope, int position, long arrivalTick, Runnable action) {}

@@ -3,6 +3,7 @@ package org.netquorum.view.topology;
 import java.util.ArrayList;
 import java.util.List;
 import org.netquorum.api.LinkStatus;
+import org.netquorum.view.feed.PortFlags;
 
 /** Numbers the distinct things that a reply can state about a link, with one byte each. */
 final class LinkCodes {

@@ -2,8 +2,10 @@ package org.netquorum.view.topology;
 
 import java.util.Objects;
 import org.netquorum.api.LinkStatus;
-import org.netquorum.view.ReplicatedState;
-import org.netquorum.view.ViewClock;
+import org.netquorum.view.feed.RecentFailures;
+import org.netquorum.view.feed.TopologyTable;
+import org.netquorum.view.peer.ViewClock;
+import org.netquorum.view.read.ReplicatedState;
 import org.netquorum.view.read.SessionToken;
 import org.netquorum.view.read.StateVerifier;
 import org.netquorum.view.read.ViewRead;

@@ -2,7 +2,7 @@ package org.netquorum.view.topology;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import org.netquorum.view.NetworkView;
+import org.netquorum.view.read.ViewRead;
 import org.netquorum.view.read.ViewScope;
 
 /**
@@ -15,7 +15,7 @@ final class ReadBudget {
   private static final int LINKS_PER_TICK = 1 << 20;
 
   /** Smaller reads are exempt: all that can be pending cost at most one more budget. */
-  private static final int MAX_EXEMPT_LINK_COUNT = LINKS_PER_TICK / NetworkView.MAX_PENDING_READS;
+  private static final int MAX_EXEMPT_LINK_COUNT = LINKS_PER_TICK / ViewRead.MAX_PENDING_COUNT;
 
   /** Bounded by the read permits. Empty unless the budget is spent. */
   private final Queue<Runnable> deferredReads = new ArrayDeque<>();

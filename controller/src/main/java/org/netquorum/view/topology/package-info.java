@@ -1,4 +1,4 @@
-/** The link and switch states that follow from the feeds, and their reads and watches. */
+/** Evaluates link states for topology reads and watches, within their freshness bounds. */
 @NullMarked
 package org.netquorum.view.topology;
 

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.netquorum.consensus.snapshot.ByteQueue;
 
 class EntryCacheTest {
   @Test

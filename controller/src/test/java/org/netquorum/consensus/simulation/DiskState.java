@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.Vote;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /** The contents of one data directory. */
 public final class DiskState {

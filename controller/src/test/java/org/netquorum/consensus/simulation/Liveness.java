@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.netquorum.consensus.ConsensusInspector;
+import org.netquorum.consensus.core.ConsensusInspector;
 import org.netquorum.model.StateClass;
 import org.netquorum.quorum.QuorumRules;
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
-import org.netquorum.consensus.ConsensusInspector;
-import org.netquorum.consensus.ConsensusModule;
+import org.netquorum.consensus.core.ConsensusInspector;
+import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.model.QuorumSize;
 import org.netquorum.model.StateClass;
 

@@ -20,25 +20,25 @@ class MutationTest {
           commit below majority ~ replication/AckTable \
           ~ getConfirmedMatchIndex, QuorumRules::getMajority ~ getConfirmedMatchIndex, n -> n / 2 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability
-          acknowledge before fsync ~ Replica \
+          acknowledge before fsync ~ replica/Replica \
           ~ Math.min(verifiedIndex, log.getDurableIndex()) ~ verifiedIndex \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MajorityDurability|RecordedPromises
           acknowledge a write before W holds it ~ replication/AckTable \
           ~ configuration.getWriteQuorum(stateClass, groupSize) ~ groupSize / 2 + 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection|LinearizableRegisters
-          skip the lease wait ~ configuration/QuorumResizer \
+          skip the lease wait ~ reconfiguration/QuorumResizer \
           ~ !leases.areLeasesEnded(request.getStateClass()) ~ false \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LeaseIntersection
           read one replica too few ~ read/ReadRound \
           ~ _ -> getReadQuorum() ~ _ -> Math.max(1, getReadQuorum() - 1) \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
-          ignore a command that touches all keys ~ read/KeyIndex \
+          ignore a command that touches all keys ~ replica/KeyIndex \
           ~ allKeysIndex[stateClass] = index; ~ ; \
           ~ ReplicationScenarioTest.readAtALaggingFollowerWaitsForACommandThatTouchesAllKeys ~ but was: <0>
-          ignore a command that touches all keys, under random faults ~ read/KeyIndex \
+          ignore a command that touches all keys, under random faults ~ replica/KeyIndex \
           ~ allKeysIndex[stateClass] = index; ~ ; \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
-          vote for an older log ~ RoleManager \
+          vote for an older log ~ core/RoleManager \
           ~ LogPositions.comparePositions(lastEntry, replica.log().getLastPosition()) ~ 1 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ CommittedLogAgreement|RegisterMachine|Liveness|NoFalseAlarms
           omit the tail from the start of a producer ~ replication/BlockQueue \
@@ -47,28 +47,28 @@ class MutationTest {
           append a block after another predecessor ~ replication/BlockQueue \
           ~ block.predecessorId() == lastBlockId ~ true \
           ~ BlockScenarioTest.blockWithAnotherPredecessorIsRejectedAndRestartsTheProducer ~ created for another state
-          start a producer after its leadership ~ BlockChannel \
+          start a producer after its leadership ~ replica/BlockChannel \
           ~ if (session > endedSession) ~ if (true) \
           ~ ThreadStallScenarioTest.producerIsNotStartedIfTheLeadershipEndsBeforeTheStateIsCopied ~ the producer was started
-          complete a read on the consensus thread ~ ConsensusModule \
+          complete a read on the consensus thread ~ core/ConsensusModule \
           ~ stateMailbox.execute( ~ consensusMailbox.execute( \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ LinearizableRegisters
-          capture a snapshot on the consensus thread ~ StateChannel \
+          capture a snapshot on the consensus thread ~ replica/StateChannel \
           ~ execute(() -> { var snapshots ~ consensusThread.execute(() -> { var snapshots \
           ~ ThreadStallScenarioTest.snapshotThatIsDueDuringAStallHoldsEveryDeliveredEntry ~ Register
-          store entries without regard to the apply lag ~ FollowerRole \
+          store entries without regard to the apply lag ~ core/FollowerRole \
           ~ replica.commitTracker().isBacklogged() ~ false \
           ~ ThreadStallScenarioTest.followerStopsStoringEntriesAtTheApplyLagBoundAndThenCatchesUp ~ unbounded
-          elect without waiting for a preferred candidate ~ CandidateRole \
+          elect without waiting for a preferred candidate ~ core/CandidateRole \
           ~ countPreferredPeers() == 0 ~ true \
           ~ SuccessionScenarioTest.firstCandidateWinsAlthoughItTimesOutLast ~ expected: <5>
-          leave a preferred candidate without the last entries ~ RoleManager \
+          leave a preferred candidate without the last entries ~ core/RoleManager \
           ~ open && preferred ~ false \
           ~ SuccessionScenarioTest.firstCandidateGetsTheEntriesThatItMissedFromItsVoters ~ expected: <5>
           take a leased read for one of committed entries ~ read/ReadRound \
           ~ return intersectsMajority ? ~ return true ? \
           ~ ResizingScenarioTest.readOfCommittedEntriesAsksAMajorityDespiteItsLease ~ the read indexes
-          keep a lease for ever ~ read/ReadLease \
+          keep a lease for ever ~ replica/ReadLease \
           ~ scheduler.getNanos() < expiryNanos ~ true \
           ~ ResizingScenarioTest.readerLosesItsSmallQuorumWithItsLease ~ LeaseIntersection
           lower at once as a new leader ~ read/LeaseGrantor \
@@ -80,49 +80,49 @@ class MutationTest {
           lease before own-term commit ~ read/LeaseGrantor \
           ~ replica.hasCommittedInTerm() ~ true \
           ~ ResizingScenarioTest.noLeaseIsGrantedBeforeTheLeaderCommitsInItsTerm ~ request_nanos
-          use a lease of other members ~ read/ReadLease \
+          use a lease of other members ~ replica/ReadLease \
           ~ return sameMembers && ~ return \
           ~ MembershipScenarioTest.laggingReaderDoesNotApplyANewLeaseToItsOldMembers ~ LinearizableRegisters
           count copies of an earlier term ~ replication/AckTable \
           ~ replica.log().getTermAt(index) == replica.log().getCurrentTerm() ~ true \
           ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters|reports a fork
-          count an unconfirmed vote ~ CandidateRole \
+          count an unconfirmed vote ~ core/CandidateRole \
           ~ Confirmation.getParticipation(status) ~ Participation.CONFIRMED \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>
           answer reads while unconfirmed ~ read/QuorumReader \
           ~ if (!replica.confirmation().isConfirmed()) ~ if (false) \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ LinearizableRegisters
-          count a vote that is older than its voter ~ CandidateRole \
+          count a vote that is older than its voter ~ core/CandidateRole \
           ~ || bootedBefore ~ || true \
           ~ DiskScenarioTest.voteOfAnIncarnationThatBootedDuringTheElectionIsNotCounted ~ but was: <true>
           count an acknowledgement of an older entry ~ replication/AckTable \
           ~ || createdAfterBoot ~ || true \
           ~ DiskScenarioTest.ackOfAnIncarnationThatBootedAfterTheEntryIsNotCounted ~ CommittedLogAgreement
-          vote twice in a term ~ RoleManager \
+          vote twice in a term ~ core/RoleManager \
           ~ log.getVote().candidateId() == 0 ~ true \
           ~ ElectionScenarioTest.onlyOneOfTwoConcurrentCandidatesWinsATerm ~ SingleLeader
-          move a visible index backward ~ replication/CommitTracker \
+          move a visible index backward ~ replica/CommitTracker \
           ~ index > knownVisibleIndexes[stateClass] ~ index > 0 \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ MonotonicIndexes
-          never confirm after a snapshot ~ LeaderRole \
+          never confirm after a snapshot ~ core/LeaderRole \
           ~ ack.getVerifiedIndex() >= peer.confirmationIndex ~ peer.confirmationIndex == 0 \
           ~ RestartScenarioTest.bootWhoseEntryIsCoveredByASnapshotGetsAnother ~ Liveness
           judge a rejection by its hint ~ replication/Replicator \
           ~ rejection.getRound(), nextIndex ~ rejection.getRound(), hintIndex + 1 \
           ~ ReplicationScenarioTest.followerWhoseTermsAlternateWithTheLeadersCatchesUp ~ timed out
-          resume a log without a recorded entry ~ election/Confirmation \
+          resume a log without a recorded entry ~ replica/Confirmation \
           ~ LogPositions.isAfter(previous.getDurable(), log.getLastPosition()) ~ false \
           ~ RestartScenarioTest.diskWithoutARecordedEntryStaysUnconfirmedAcrossRestarts ~ a leader was elected
-          resume a log without the recorded vote ~ election/Confirmation \
+          resume a log without the recorded vote ~ replica/Confirmation \
           ~ hasLostVote(log.getVote(), previous) ~ false \
           ~ RestartScenarioTest.diskWithoutTheRecordedVoteIsUnconfirmed ~ but was: <true>
-          resume the record of an unconfirmed boot ~ election/Confirmation \
+          resume the record of an unconfirmed boot ~ replica/Confirmation \
           ~ previous.getStatus().getConfirmed() ~ previous.hasStatus() \
           ~ RestartScenarioTest.recordOfAnUnconfirmedBootDoesNotCount ~ but was: <true>
-          forget a rollback at the next restart ~ election/Confirmation \
+          forget a rollback at the next restart ~ replica/Confirmation \
           ~ previous.getStatus().getDamaged() ~ false \
           ~ EarlierMembershipScenarioTest.runtimeRecordsSufficeIfTheMembershipRecordsAreRestoredToo ~ SingleLeader|a leader was elected
-          ignore the runtime record ~ election/Confirmation \
+          ignore the runtime record ~ replica/Confirmation \
           ~ previous.getStatus().getConfirmed() ~ false \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
           acknowledge before the record is written ~ log/LocalLog \
@@ -137,7 +137,7 @@ class MutationTest {
           keep entries that a snapshot replaces in the record ~ snapshot/SnapshotManager \
           ~ truncateConflictingEntries(snapshot); ~ ; \
           ~ RestartScenarioTest.killWhileASnapshotReplacesEntriesOfALaterTermIsNoRollback ~ as a rollback|RecordedPromises
-          be ready without an entry of this boot ~ Replica \
+          be ready without an entry of this boot ~ replica/Replica \
           ~ && entryIndex > 0 ~ && true \
           ~ RestartScenarioTest.restartedProcessIsNotReadyBeforeItHasCaughtUp ~ but was: <false>
           ignore the membership record ~ configuration/MembershipFloor \
@@ -146,16 +146,16 @@ class MutationTest {
           ignore the membership record, under random faults ~ configuration/MembershipFloor \
           ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
           ~ SimulationTest.rollbacksAcrossMembershipChangesKeepEveryInvariant ~ NoFalseAlarms|SingleLeader|CommittedLogAgreement|RegisterMachine
-          vote below the floor ~ Replica \
+          vote below the floor ~ replica/Replica \
           ~ floor.isReachedBy(lastEntry) ~ true \
           ~ EarlierMembershipScenarioTest.candidateThatMissedTheChangeGetsNoVote ~ SingleLeader|a leader was elected
-          follow a leader below the floor ~ ConsensusCore \
+          follow a leader below the floor ~ core/ConsensusCore \
           ~ roles.advanceTerm(replica.floor().getPosition().getTerm()); ~ ; \
           ~ EarlierMembershipScenarioTest.pausedLeaderThatMissedTheChangeCommitsNothing ~ CommittedLogAgreement|RegisterMachine|LinearizableRegisters
-          ignore an announced membership ~ ConsensusCore \
+          ignore an announced membership ~ core/ConsensusCore \
           ~ replica.floor().raiseTo(message.getAnnouncement().getMembership()); ~ ; \
           ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ a leader was elected
-          elect before peers can announce ~ Replica \
+          elect before peers can announce ~ replica/Replica \
           ~ !confirmation.isDiscovering() ~ true \
           ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ CommittedLogAgreement
           let two processes act as one member ~ configuration/IncarnationTable \
@@ -164,13 +164,13 @@ class MutationTest {
           let half of the members confirm a boot ~ ../quorum/QuorumRules \
           ~ confirmedCount >= majority ~ (presentCount >= majority && 2 * confirmedCount >= memberCount) \
           ~ SimulationTest.replacementsAcrossPartitionsKeepEveryInvariant ~ SingleLeader|CommittedLogAgreement|Register
-          elect on accepted disks without a reachable member ~ CandidateRole \
+          elect on accepted disks without a reachable member ~ core/CandidateRole \
           ~ || hasAwaitedPreVotes(preVote) ~ || true \
           ~ AcceptedDisksScenarioTest.intactMemberWinsTheElection ~ CommittedLogAgreement
-          never believe a removed controller ~ MemberFilter \
+          never believe a removed controller ~ replica/MemberFilter \
           ~ acceptsRemoved || ~ false || \
           ~ RemovedMemberScenarioTest.laggingControllerFollowsAMemberThatWasAddedAgain ~ timed out
-          believe a revoked controller ~ MemberFilter \
+          believe a revoked controller ~ replica/MemberFilter \
           ~ !replica.options().revokedIds().contains(id) ~ true \
           ~ RemovedMemberScenarioTest.revokedControllerCannotForgeAMembershipForAMemberThatMissedTheRemoval ~ forged membership
           keep leading with a hung disk ~ replication/StallDetector \
@@ -179,13 +179,13 @@ class MutationTest {
           keep a truncated snapshot ~ snapshot/SnapshotManager \
           ~ snapshot.equals(newest) && !busy ~ false \
           ~ DiskScenarioTest.leaderReplacesItsTruncatedSnapshot ~ timed out
-          answer a replaced process ~ PeerRegistry \
+          answer a replaced process ~ replica/PeerRegistry \
           ~ replica.incarnations().isReplaced(id, origin.getStatus()) ~ false \
           ~ DuplicateProcessScenarioTest.replacedProcessThatIsNotToldCompletesNoQuorum ~ a leader was elected
           count a replaced process ~ replication/AckTable \
           ~ !replica.incarnations().isReplaced(controllerId, status) ~ true \
           ~ DuplicateProcessScenarioTest.relayedAckOfAReplacedProcessIsNotCounted ~ but was: <true>
-          keep the record of a replaced process ~ ConsensusCore \
+          keep the record of a replaced process ~ core/ConsensusCore \
           ~ replica.confirmation().revoke(); ~ ; \
           ~ DuplicateProcessScenarioTest.runtimeRecordOfAReplacedHostDoesNotCount ~ the record was used again
           read from a replaced process ~ read/ReadRound \
@@ -194,28 +194,28 @@ class MutationTest {
           read from half without a lease ~ read/ReadRound \
           ~ this::hasReply, QuorumRules::getMajority ~ this::hasReply, n -> (n + 1) / 2 \
           ~ DuplicateProcessScenarioTest.halfOfTheMembersAnswerNoReadWithoutALease ~ LinearizableRegisters
-          confirm during the lease of the predecessor ~ election/Confirmation \
+          confirm during the lease of the predecessor ~ replica/Confirmation \
           ~ tickCount < leaseExpiryTick ~ false \
           ~ DuplicateProcessScenarioTest.cloneCountsTowardTheWriteQuorumOnlyAfterTheLeaseOfTheOriginal ~ LinearizableRegisters
-          let a dead boot replace its successor ~ LeaderRole \
+          let a dead boot replace its successor ~ core/LeaderRole \
           ~ ack.getVerifiedIndex() >= replacementIndex ~ true \
           ~ DuplicateProcessScenarioTest.delayedAckOfADeadBootDoesNotReplaceItsSuccessor ~ NoFalseAlarms
-          order a boot by its own entry ~ election/Confirmation \
+          order a boot by its own entry ~ replica/Confirmation \
           ~ replaced ? entryPosition : commitPosition ~ entryPosition \
           ~ DuplicateProcessScenarioTest.uncommittedSecondEntryOfABootDoesNotReplaceThatBoot ~ NoFalseAlarms
-          order a replaced boot after its replacement ~ election/Confirmation \
+          order a replaced boot after its replacement ~ replica/Confirmation \
           ~ replaced ? entryPosition : commitPosition ~ commitPosition \
           ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
-          stop a replaced boot only after its next message ~ ConsensusCore \
+          stop a replaced boot only after its next message ~ core/ConsensusCore \
           ~ stopIfReplacedBy(replica.incarnations().getReplacement(replica.getLocalId())); if (!restored ~ if (!restored \
           ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
-          give every term the same id ~ LeaderRole \
+          give every term the same id ~ core/LeaderRole \
           ~ setTermId(replica.random().nextLong()) ~ setTermId(0 * replica.random().nextLong()) \
           ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit
           match entries by their term number ~ log/LocalLog \
           ~ terms.getTermStart(index).getTermId() == termId ~ true \
           ~ RepeatedTermScenarioTest.controllerThatKnowsOfNoCommitTakesTheEntriesOfTheLeader ~ LogEntry
-          follow a contradicting leader in silence ~ FollowerRole \
+          follow a contradicting leader in silence ~ core/FollowerRole \
           ~ divergedTickCount >= Timing.DISCOVERY_TICKS ~ false \
           ~ RepeatedTermScenarioTest.leaderWhoseUncommittedLogContradictsItsFollowersStops ~ did not exit
           continue without a majority after a fork ~ replication/ForkResolver \

@@ -11,8 +11,8 @@ import java.util.zip.CRC32C;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.Vote;
-import org.netquorum.consensus.snapshot.SnapshotInfo;
 
 /** The storage of one boot. It keeps only what the contract promises, and checks its caller. */
 public final class SimulatedStorage implements LogStorage {
