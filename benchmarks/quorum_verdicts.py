@@ -1,4 +1,4 @@
-"""Judges the reports of adaptive-quorums; docs/quorum-benchmark.md defines each condition."""
+"""Judges the reports of adaptive-quorums; journal/figures-adaptive-quorums.md defines each condition."""
 
 import math
 from collections import defaultdict

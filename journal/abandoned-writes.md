@@ -47,3 +47,29 @@ have passed. With `expected_revision`, it now creates a revision.
 
 After a conflict, a controller may give a definite error. A second copy of that attempt could then find the capacity free and take
 effect. The history now keeps rejected attempts too, so all copies share one result.
+
+## As built at commit 9f978fd3
+
+### Abandoned writes
+
+A write whose caller has stopped waiting can still be on its way. A **fence** keeps it from undoing a later write of the same
+reservation, switch or link. Get one from `GET /v1/fence` before each write, and send it in the header or gRPC metadata `netquorum-fence`.
+The write is then safe from any delay. On `STALE_FENCE`, repeat it with a new fence. The Java client and the CLI do both.
+A reservation that only crosses a link or switch is not a write of it, so a delayed removal reroutes it as a failure would. `accept-disks` makes all earlier fences stale.
+To abandon a Java call, cancel or complete the future that the client returned; a timeout of `get` does not end the call.
+
+A request without a fence is safe from every delay after it reaches the controller's host. Unless its cancellation arrives, its caller is assumed to wait
+for 50 ms plus two round trips between that controller and the farthest one. A caller that still waits for a discarded write gets `OVERLOADED`, and can repeat it.
+If the network or a proxy delays such a request, it looks like a new one. Two fields also guard against that.
+
+| Field | Effect |
+|---|---|
+| `expected_revision` in a resize or release | The write fails with `REVISION_MISMATCH` unless the reservation has that `revision`. Of several writes with one `expected_revision`, at most one succeeds. Restoration also changes the revision, so read the reservation and decide again |
+| `cancel_request_id` in a release | A reserve of that id with that `request_id` that arrives later has no effect, and gets `NOT_FOUND`. This also holds if the release itself gets `NOT_FOUND`. The cluster [remembers](request-memory.md#retries) that for at least 15 minutes |
+
+To recover from a crash without leaking a reservation, store the id and a `request_id` before you send a reserve. After the
+restart, either repeat the reserve with that `request_id` and its `retry_age_ms`, or withdraw it. Repeat this release until it returns success or `NOT_FOUND`:
+
+```sh
+curl -X DELETE "$URL/v1/reservations/r1?cancel_request_id=$REQUEST_ID"
+```

@@ -80,3 +80,41 @@ Hashing a confirmation's id without decoding it saved 69 bytes of garbage per wr
 On rings of 800 switches that refuse about 10% of the writes, with the preload's burst included, the cluster accepted 97.7 to 98.4% of sequential admission's bandwidth with 8 searches (three runs) and 97.8 to 98.0% with 256 (four runs).
 That shortfall comes from the trace's [dependence on the order of writes](accepted-bandwidth.md).
 More searches expired with 256 on that loaded machine: 237 to 734 of about 7,000, against 103 to 223. The cause was not recorded.
+
+## As built at commit 9f978fd3
+
+### Proposals
+
+| Proposal | Decision |
+|---|---|
+| Reserve, resize, release | The change, a refusal, or the stored outcome of a repeated request |
+| Restoration | Moves a reservation to a new path, [renews](table-occupancy.md#lost-rules) a booked one or marks it `DOWN`, unless its path has changed. It books the current bandwidth. A link that is up in the leader's view makes no reservation `DOWN` |
+| Confirmation | Frees the paths and bandwidth that the ingress switch no longer uses. An outdated one gets no decision |
+| Learned limit | Logs, raises or withdraws the limit that an owner has learned from a full switch |
+| Inventory chunk | Extends an upload. The last chunk changes the inventory or is refused |
+
+Decisions have increasing *sequence numbers*. A reservation's `revision` is the sequence number of the decision that created that revision.
+Refusals and repeated outcomes are decisions too, so no reply depends on state that may still be rolled back.
+
+### Queueing and shedding
+
+An idle origin sends a proposal at once, and a busy one sends batches at the same interval as the log.
+Proposals wait in one queue, ordered by work class, in which the origins take turns. Admission takes a batch from it only while replication keeps up.
+A request that waits too long, or finds the queue full, is *shed*: admission tells the origin directly that this copy will never be decided.
+Nothing is shed or reordered after its decision.
+
+### Changes of leader
+
+Admission has its own copy of the state, which includes the decisions that are not committed yet. A new leader copies its applied state, applies the rest of its log to the copy,
+and only then decides. Each block names its term and its predecessor. If consensus rejects a block, admission discards the copy and builds it again.
+
+A controller that does not lead keeps the proposals that it receives for about 1 s, since origins send them to the target of a leadership transfer before it has won.
+Origins resend proposals that get no decision.
+
+### Blocks
+
+The leader's admission thread appends reservation decisions through `BlockLog`. A **block** is one entry: a body that consensus does not interpret, and the keys that it touches.
+
+- A new leader gives admission a copy of the applied state and all later entries of its log. Admission need not wait for their commit.
+- A block names its term and the block before it. If either differs from the log, the block and its successors are discarded, and admission starts again from a new copy.
+- No block is shed or reordered. Instead, admission pauses while too many bytes are not yet applied and synced at the leader.

@@ -72,3 +72,32 @@ busy machine, each time with a new JDK `HttpClient`:
 | a959244 | HTTP/1.1 | 5,683 | 0 |
 
 Whether the client or the server loses the bytes is not known. The cluster tests that are not about the protocol now use HTTP/1.1, with the same assertions.
+
+## As built at commit 9f978fd3
+
+### Java client
+
+The artifact `org.netquorum:netquorum-client` depends only on `netquorum-api` (the generated classes), gRPC, its Netty transport (with Netty 4.2 or a recent 4.1; the tests use 4.1.138) and protobuf.
+
+```java
+try (NetquorumClient client =
+    NetquorumClient.newBuilder(urls).setAuthorityCertificate(pemFile).setToken(token).build()) {
+  Reservation reservation = client.reserve(request);  // or reserveAsync
+}
+```
+
+| Topic | Behavior |
+|---|---|
+| Errors | `NetquorumException.getReason()`, and `getControllerUrl()` for the controller that was asked. If no controller can be reached and no write was sent, the reason is `NO_QUORUM`. A call with an unpaired surrogate in a string gets `INVALID_ARGUMENT`, unsent |
+| Retries | Transient errors are retried with one `request_id` and their `retry_age_ms` for 15 s; `withTimeout` and `withSingleAttempt` change that. An attempt ends after 6 s, unless its reply keeps arriving. Operator writes are not repeated after an unknown outcome |
+| Calls in flight | A client sends a controller up to 512 calls, plus as many as that controller answered in about the last second. Up to 4,096 reservation calls that the controller has read, such as those that wait for a switch, do not count; each of those answers lowers that number by 8. Each method, such as `reserve`, may always have 64 calls in flight. Others wait in the client, releases and status reads first. If that queue has moved for 2 s and still grows, a new call gets `OVERLOADED` at once if it would wait over 100 ms. Waiting calls get it after half of their remaining time, or after 500 ms while that keeps happening. `withSingleAttempt` sends at once |
+| Retry budget | A client has 16,384 retries after `OVERLOADED`, and regains one per 10 successful calls. Without one, the call fails with `OVERLOADED` at once; a write with an unknown outcome is retried every 1 to 2 s instead |
+| Failover | Calls go round-robin to healthy controllers, and to a degraded one only if there is no other. One that is silent for 750 ms is probed, and loses its calls if it is not ready or does not answer in 1 s. Then all others are probed at once. The controller of a partial watch is probed about once per second |
+| Addresses | A URL may have a name, an IPv4 address or an IPv6 address in brackets. Each address of a name counts as a controller. Names are resolved every 30 s, and every second while an address fails; the JVM caches answers for `networkaddress.cache.ttl`, by default 30 s |
+| Connections | The client uses the proxy in `https.proxyHost`, if any; the proxy then resolves the name, which counts as one controller. After an unanswered probe, or 2 s of probes that say "not ready" or `NO_QUORUM`, new calls use a new connection, which a load balancer can send elsewhere; watches follow once it is ready. A partial watch with an `inventory_age_ms` over 5 s also resumes when a probe says "ready". The client closes a connection that has delivered nothing for 13 s, despite a ping |
+| Multiplexing | After 16 calls to a controller, reservation calls share one `MultiplexCalls` stream |
+| Locality | `withPreferredControllers(urls)` uses the others only while none of these is healthy |
+| Session tokens | `getTopology` and `getLoad` never go backwards, and `getTopology` is no older than what `watchTopology` has delivered. Each runs one attempt at a time per client, and its timeout includes the wait (`OVERLOADED`); a request with its own `session_token` runs at once |
+| Paging | `forEachReservation`, `forEachLink` |
+| Watches | `watchReservations`, `watchOwners` and `watchTopology` resume on another controller. Discard local state when a message has `reset`. A topology message's ages include its time in the client; only the `REMOVED` that ends a watch can be older than 500 ms |
+| Threads | Futures complete on an I/O thread, so their callbacks must not block. A watch's consumer may block |

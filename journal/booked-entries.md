@@ -33,3 +33,24 @@ An access port stays booked while its reservation is `DOWN` for the same reason.
 A search pays nothing for tables while no switch has an attribute or a learned limit. The applier always counts, at one more random memory access per hop; that cost was not measured by itself.
 
 **Found by the simulator.** With small declared tables, 4 of 140 seeds had a switch with one meter above `max_meters`. The bookings were right, but the owner did not count an unused meter as one that becomes free while its deletion waited for the flow cache, and so sent the next addition at once. It now waits.
+
+## As built at commit 9f978fd3
+
+### Bookings
+
+Admission books four resources. Searches skip what is full, and a controller stops if a decision exceeds a declared limit.
+A write that does not fit gets `NO_CAPACITY` with the link, or the switch and its limit. So does an inventory change that lowers a limit below its bookings.
+`links --switch S` shows them.
+
+| Resource | [Limit](../docs/topology-files.md#limits-and-risk-groups) | Booked |
+|---|---|---|
+| Link, per direction | `capacity_mbps` | The largest bandwidth among the paths of a reservation that cross it |
+| Access port, per direction | Its `capacity_mbps` in `access_ports` | The bandwidth of each reservation that names it as `in_port`, or as `egress_port`. A match without `in_port` books no port at its source |
+| Rules of a switch | `max_rules`, or a lower [learned limit](table-occupancy.md#table-limits) | 9 static rules and three per link, of which two outlast a removal; 9 to 257 [sentinels](revalidation-evidence.md#flow-caches), unless the switch has its own `flow_cache_lag_ms`; each [shared rule](../docs/architecture.md#rules) once; one for each per-hop path that enters the switch; one for each reservation that starts there |
+| Meters of a switch | `max_meters`, likewise | One for each reservation that starts there, and a second while it has several paths, such as a standby path |
+
+Only a confirmation frees a booking. A reserve or resize that needs what an unconfirmed release or shrink holds waits up to 1 s for it.
+
+A new reservation leaves 1/16 of each table limit free, rounded up. Only moves use this *headroom*. A path enters only switches with a free entry, even if it could share all its rules; a move needs none at a destination whose rules it shares.
+A `DOWN` reservation keeps its access ports, its meter, and its rules at each end. A restoration that finds no entry for a second
+path there therefore goes `DOWN`, frees its old rules and is restored, without waiting for any other reservation.

@@ -52,3 +52,39 @@ nothing for 2 s.
 A unary `GetReservation` took 50.6, 48.7, 46.9 and 48.5 us of controller CPU, against 45.7, 42.9, 41.2 and 43.6 in release
 0.1.0, in alternating runs. The builds differ in other changes too, but accounting is the likely cause: a unary request
 is now streamed, so that it is charged and authorized before it is buffered. `MultiplexCalls` pays this once per stream.
+
+## As built at commit 9f978fd3
+
+### Shared resources
+
+Each controller divides its resources among *sources*, which are pairs of an IP address and a token, and then among the
+connections of each source. Programs that share a host or a proxy are best isolated with a token each. Connections and
+the memory of ordinary calls are divided by IP address alone.
+
+| Resource | Limit per controller | Past the limit |
+|---|---|---|
+| API connections | The least of 16,384, about a quarter of `ulimit -n`, and 8 per MiB of heap | The new connection is accepted. The address with the most connections loses its least recently used one, an idle one first |
+| Large replies: pages, the inventory, backups, and topology or load without `switch` | An eighth of the heap, at most 256 MiB, until they are written. One connection gets four fifths | The call waits up to 3 s, then gets `OVERLOADED`. A reply is stalled if its connection has read less than 64 KiB in 1 s. While calls wait and stalled replies hold a quarter of the limit, their connections are closed. While an address that holds nothing waits, the address with the most replies in transit for 1 s loses the connection of its newest one, but never that of its oldest |
+| All other unfinished requests and unread replies, streams included | An eighth of the heap, at most 512 MiB. A call counts as 6 KiB plus its data (at least 64 bytes per received chunk, and 128 more while it waits), a multiplexed one as 1 KiB, a waiting batch as 128 bytes (8 KiB if compressed), and an unsent frame as 256 bytes | A connection that holds half gets `OVERLOADED`. At the total, the address that holds the most loses its largest connection |
+| Watches | 128 each of reservations, owners and topology. A connection gets 64 and a source 113, or fewer while others watch | `OVERLOADED` |
+| A watch or backup that is not read | 60 s without an HTTP/2 window update that frees a message. The Java client sends one per 16 to 128 KiB; other gRPC clients may need a smaller window for a slow consumer | `OVERLOADED`; a watch can resume |
+| Replaced records that watchers have yet to read as full state | A sixteenth of the heap | The oldest of these watches gets `OVERLOADED`, unless it is the only one |
+| A watcher that answers no HTTP/2 ping | 10 s | The connection is closed |
+| Path search | A long search, one that visits over 512 switches, may wait 2 s and run 2 s. A connection may have 4,096 waiting | `OVERLOADED`. Long searches have their own threads, so they do not delay short ones |
+
+Connections that arrive faster than old ones can be closed are reset once there are twice the limit. The peer and
+OpenFlow ports close their oldest unidentified connections in the same way, but never that of a member or of a switch in
+the inventory. Switches may use all of `ulimit -n` but a sixteenth and about 1,000. Beyond that, the controller refuses them, is not ready, and says so in its log and status. Its status still has `serving`, so the Java client keeps using it.
+
+### Limits
+
+| Limit, per controller | Value | Beyond it |
+|---|---|---|
+| Switches in a load read | 5,000 | `INVALID_ARGUMENT`. Set `page_size`, and pass each `next_page_token` as `page_token`; each page has its own age. `netquorum load` and the Java client's `forEachLoadPage` do so |
+| Reads in progress | 1,024 | `OVERLOADED` |
+| Reads that wait for a late switch | 512 | no wait |
+| Links that topology reads of over 1,024 links copy per 16 ms | 1,048,576 | the read is deferred, also beyond the 1.5 s |
+| Watches | 128, [divided among clients](#shared-resources) | `OVERLOADED` |
+| Long polls | 2,048, divided likewise | `OVERLOADED` |
+| Links in a watch message | 20,000 | the next message follows at once |
+| Characters in `session_token` | 16,384 | `INVALID_ARGUMENT` |

@@ -73,3 +73,30 @@ reserves at 400/s, and releases each after 2 s plus an exponential 12 s, with on
 
 With 3,000 switches, on cores that were so overloaded that the view went stale, `bench trace` gave 98.99% and 99.52% (8% and 4% refused), and on fuller networks
 97.97% and, in a run in which most requests timed out, 65%.
+
+## As built at commit 9f978fd3
+
+### Races
+
+The origin searches for a path in its own state, which is about one commit old. It proposes the path of minimum delay, and sometimes an alternative.
+If it finds none, it proposes a refusal with the full links that caused it. Admission books the first path that still fits, and accepts a refusal only if
+those links are still full.
+
+Otherwise the leader searches again in its search pool, while admission continues with other proposals. A write that loses a race therefore still needs only one commit.
+Up to 256 searches for requests and 8 for restorations are in progress at once, and fewer while their results lose races. Repeated attempts get these searches first.
+In these cases the decision is a conflict, and the origin searches again:
+
+- The leader's searches for the proposal take more than 50 ms, or keep losing races.
+- The leader's view shows no path for another reason than capacity, or no path for a restoration.
+- The inventory has changed since the search for a request's first attempt. The path of a later attempt only has to be valid in the new inventory.
+- The reservation already holds 16 paths.
+
+`leader_repairs_total` [counts](../docs/operations.md) the searches.
+
+Admission rejects an attempt that is older than another write of the same id, because its caller may have gone. A caller that sent a [fence](abandoned-writes.md#abandoned-writes) gets `STALE_FENCE`, and repeats it with a newer one.
+For any other, the origin does that while the caller is assumed to wait, and then answers `OVERLOADED`.
+The writes of that id then take turns in the order of their rejections, and each keeps its turn for 500 ms. A client near the leader thus cannot starve a distant one.
+A repeated write is recognized by its `request_id`, or without one by its body.
+
+An inventory change applies only to the revision on which its origin computed it. After the leader rejects one for that reason or for its fence, it defers the
+inventory changes of other origins until that origin has retried, the same request arrives from another, or no chunk of it has come for 2 s. After a request's first stale fence, it waits for at most 0.5 s.

@@ -71,3 +71,32 @@ The last row overstates the gain for blocks, which pass one pacer instead of two
 
 At 100,000 writes/s, about 5,000 keys are in flight. With 65,536 buckets of one index each, a computed 7.3% of unrelated reads would wait for a commit. Sixteen times the buckets would give 0.5% for 16 MiB.
 A bucket now holds its newest key and one bound for the others, which gave 0.28% in `KeyIndexTest` for 3 MiB.
+
+## As built at commit 9f978fd3
+
+### Threads
+
+| Thread | Owns |
+|---|---|
+| consensus | Elections, replication, read quorums and leases |
+| state | Both state machines, writes in progress, reads, restoration, ownership, the policy |
+| admission | The exchange of proposals; on the leader, also their queue, the decisions and a copy of the state |
+| switch | OpenFlow connections, the topology and load view, and rule installation in slices of 1 ms |
+| disk, snapshot | Log writes with group fsync; snapshot files |
+| search, long-search | Path searches; a long one starts again in the second pool |
+| API, background | gRPC and HTTP; large replies and the routing index |
+
+The first four threads each have their own connection to every peer.
+
+Protocol classes do no I/O. `server/ControllerAssembly.java` connects them, and gets its threads, clocks, random generators, peer connections
+and storage from a `ControllerEnvironment`. The same assembly therefore runs on Netty and files, and in the seeded [simulator](../docs/testing.md#simulators).
+The controller injects no faults and sets no thread priorities; the `local` module adds those from outside.
+
+### Threads
+
+The protocol runs on the **consensus thread**, and the state machines on the **state thread**. Each thread has its own connection to every peer, so
+a busy state thread delays no heartbeat, vote, acknowledgement or answer to another controller's read.
+
+One ordered queue carries everything to the state thread: committed entries, snapshots, the results of reads, and a `LogView` with the leader, the members and the
+visible indexes. An entry in that queue is **delivered**. A read completes behind the entries that it depends on, and a snapshot is captured behind the entries that it covers,
+so the consensus thread never waits for the state thread. A follower whose state thread lags too far stops storing entries until it has caught up.

@@ -79,3 +79,75 @@ The leader now decides a conflict in that case.
 
 Of the seeds 20000 to 22999 on ac80d21, 2,998 passed. Seeds 20195 and 20347 are undecided: the linearizability search exceeded its limit, and with a
 limit 50 times as high it did not finish in 6 minutes.
+
+## As built at commit 9f978fd3
+
+### What is simulated
+
+The simulator and the process run the same `server/ControllerAssembly`. They differ in the `ControllerEnvironment`, which
+supplies threads, clocks, randomness, peer connections and disks.
+
+| Part | Model |
+|---|---|
+| Threads | Each controller thread is a task queue that is descheduled for random times. The tasks of a pool finish in any order. Clocks drift by up to 0.4% |
+| Network | TCP streams between regions. A partition or a lost packet delays a stream. The failure detector is the production one |
+| Disks | The storage model of the [consensus simulator](consensus-simulation.md#simulator). A crash keeps a random prefix of the unsynced writes |
+| Switches | OpenFlow roles, and the [emulator's model](switch-model.md#the-emulated-switch) of tables, flow caches and cables behind the controller's codec. The commands between two barriers run in any order, and also after their sender has died. A restart loses the tables and the generation |
+| Clients | They call the gRPC services, and race on a few ids with conditional writes, priorities, standby paths, two-way reservations and Ethernet services on separate seeds, retries, cancellations and short timeouts. They also read reservations, listings, links, owners and views |
+
+A run has 3 to 9 members, up to 2 spare controllers, and 4 to 9 switches whose links fill up. Every second block of 16 seeds has plain switches without a flow cache, and no lag. In the others, a revalidation round takes 6 to 30 ms, and two of three switches are Open vSwitch. A run has two phases:
+
+1. For 12 s, clients run under a random subset of the faults below. The faults stay within the
+   [assumptions](../docs/guarantees.md#assumptions) of the promises.
+2. The faults end. The cluster must converge without an operator, decide requests exactly, survive a power loss of all
+   hosts, and leave nothing behind when every reservation is released.
+
+| Target | Faults |
+|---|---|
+| Controllers | Killed process, power loss of one or all hosts, pause of a process or of one thread or pool, clock step |
+| Disks | Slow, old, empty or corrupt |
+| Control network | Partition in one or both directions, lost packets, lost messages, reset connections, a replica that gets heartbeats but no entries |
+| Operator | Added and removed members, pinned quorums, concurrent drains, also during a membership change, changed and removed links |
+| Links and switches | Link failure, power loss, pause, disconnection, slow commands, a full table, a restart while the previous owner is isolated; on separate seeds, an ingress that keeps its rules but loses its controllers and links |
+
+### Checkers
+
+The checkers, in `simulation/checker`, see only API calls and switches. They forward a packet by the flow cache of its first switch. A failure message starts with the checker's name.
+
+| Checker | Property |
+|---|---|
+| `Linearizability` | P1, P2. The writes, reads and listings of an id have one order. A refused write has no effect, a retried one has one, and an abandoned one never undoes a later write |
+| `Durability` | P1. Acknowledged state survives a power loss of all hosts |
+| `LinkCapacity` | P2. Neither bookings nor meters exceed a link's capacity, after any switch command or revalidation round |
+| `BookedForwarding` | Packets pass only links that their reservation books in the committed state, and an open gate drops nothing |
+| `SingleOwner` | P3. An epoch has one owner, only a master writes, and no stale epoch is used |
+| `BoundedViews` | P4. The ages of views are at most 500 ms. For topology, they are truthful and a session never goes backwards |
+| `MinorityRefusal` | P5. A minority neither acknowledges nor decides a write |
+| `CatchUpFirst` | P6. A restarted controller reports that it has caught up only once it has |
+| `StoppableMinority` | Stopping every member whose drain has completed leaves a majority |
+| `MonotonicRevisions` | The pair (revision, state) never goes backwards between replies, reads and listings |
+| `InstalledDelivery` | After `INSTALLED`, packets are delivered through every move and resize, unless a link fails, a switch loses power or the source refuses a narrower match. After a confirmed release, they are not |
+| `ReadyStandbys` | A standby path is disjoint, and after `INSTALLED` its rules deliver packets |
+| `CorrectEgress` | No packet loops or leaves at the egress of another reservation |
+| `SwitchCapacity`, `DisjointMatches` | No switch exceeds its declared rules, meters or access port, and matches overlap only on request. Separate seeds have those limits |
+| `TruthfulRefusals`, `ExactAdmission` | During faults, the network never contradicts `NO_PATH` or `NO_CAPACITY`. Without faults, a request is accepted exactly if a path fits |
+| `TimelyAnswers` | A running controller answers each read and reservation write within the client's timeout |
+| `Convergence` | Every reservation ends as `INSTALLED`, or as `DOWN` because no path fits. No other booking, rule or meter remains |
+
+`SeededBugTest` compiles one bug per checker into the controller, and requires that checker to find it.
+`SafetyRuleMutationTest` does the same with deterministic tests, for the rules that few seeds exercise.
+
+### Extending it
+
+- A new feature adds its calls to `ClientWorkload`, its faults to `FaultInjector`, a checker, and a row in `SeededBugTest`.
+- A scripted scenario creates a `SimulatedDeployment` and drives it directly. `OwnershipManagerTest` and
+  `TokenReplicationTest` are examples.
+- Code in the assembly must not block on another thread, read a system clock, or iterate in the order of identity hashes.
+
+### Limits
+
+- A task runs without interruption, so the simulator finds no data race inside one.
+- Tasks take no time, so it shows no CPU overload and measures no throughput.
+- It omits watches, backups, the removal of switches, TLS, the OpenFlow framing, the peer handshake and the file formats.
+- Every third seed has links too small for segments, so both forms of paths occur. Only the runs with 8 labels reuse a link, segment or service label, and none reuses a binding label. Only those with small `RequestLimits` evict the request history.
+- Only the consensus simulator copies hosts, restores membership records, and duplicates or reorders messages.

@@ -1,7 +1,7 @@
 # What the correctness fixes of 0.2.0 cost
 
 The fixes since release 0.1.0 (0f80cf2) had been tested only in small clusters. These runs have the reference size, on an otherwise idle virtual machine with 32 cores.
-[Performance](../docs/performance.md) has the commands. "Host wait" is the total time for which the virtual CPUs waited for the shared host.
+[Performance](figures-one-machine.md) has the commands. "Host wait" is the total time for which the virtual CPUs waited for the shared host.
 
 ## Storm
 
@@ -61,7 +61,7 @@ Fewer such messages are the next thing to try. They were kept, since peer discov
 
 ## Interfaces
 
-These are the medians of 0f80cf2 in milliseconds, from one run just before [that of a959244](../docs/performance-interfaces.md#interfaces).
+These are the medians of 0f80cf2 in milliseconds, from one run just before [that of a959244](figures-interfaces.md#interfaces).
 At the reference size, `topology convert` rose from 1.8 to 2.8 s and `topology load` from 2.3 to 3.9 s; neither was profiled.
 The load of a switch also rose, but an earlier build already took 44 and 59 ms for it.
 

@@ -19,3 +19,20 @@ them all distinct. Labels that are distinct among the links of one switch would 
 (240,680 bytes for 200,000 decisions), so they are one array of 512 KiB.
 
 **Real packets.** `CablingTest` swaps two cables of Open vSwitch at a patch panel, without a carrier loss, under two reservations between the same switches. Of at least 50 frames of each, no host received any.
+
+## As built at commit 9f978fd3
+
+### Swapped cables
+
+Until the controllers react, the old rules forward onto a swapped cable. **A new rule gets a label that no other switch or link uses**, so a wrong switch drops those packets.
+This needs no controller and no carrier loss. What remains:
+
+| Case | Exposure |
+|---|---|
+| Two cables that end at the same switch are swapped | Segments still reach their own egress, but over a link on which they are not booked |
+| More than 262,134 [service labels](shared-labels.md#labels) are in use | Switches share them. A misdelivery also needs a repeated segment label |
+| More than 262,136 labels of per-hop paths are in use, which is about 40,000 such paths | Links share labels. A path is misdelivered with a probability of about `n` / 524,272 if the other link has `n` paths |
+| Paths that release 0.3.0 or earlier created | They keep their labels, which are likely equal, until they move |
+| A link's cable is plugged into a host, or a host into a link's port | The host receives labelled packets, or can send them |
+
+Each lasts until the paths have moved. That starts at the carrier loss, or without one at the next probe.

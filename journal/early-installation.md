@@ -84,3 +84,14 @@ The comparison of content, term and epoch stays, because the leader of another t
 
 `PredictionTest` is now `EarlyRuleTest`. It fails if a rule ends one sequence number early, does not end with a higher term, or takes a match in use,
 and if the ingress ignores the term.
+
+## As built at commit 9f978fd3
+
+### Before the commit
+
+A decision names its path and labels. When a block is appended to its log, a hop's owner therefore writes each new rule, if nothing
+else uses the rule's match, and confirms the path's rules. No ingress leads to such an *early rule*. A path gets none if it crosses a link
+whose creation is not yet applied, and a per-hop path if that holds for its reservation.
+
+An early rule keeps its match, even against a committed rule, until its sequence number or an entry of a higher term is applied. If its decision
+did not commit, the rule is then deleted or replaced.

@@ -79,3 +79,32 @@ in forwarding, which that entry describes.
 - 23 dead controllers would cause 43,000 refused connections/s if each switch redialed every second.
   A process sends one probe per 100 ms to a controller that refused, and redials the rest once it accepts.
 - The partition state is a memory-mapped file, so it applies at once and nothing polls.
+
+## As built at commit 9f978fd3
+
+### Starting and stopping
+
+`local up` returns when every controller is ready, every switch is fenced and reconciled, and every
+link is fresh and probed. If a process exits, or nothing progresses for 120 s, it stops what it started and
+reports the cause. `local down` kills the processes whose pid and start time it recorded, and keeps
+the files. `local up` on a stopped cluster restarts it with its data. It loads the topology file again, as `topology load` does, only if the file has changed. The first start on the directory of an earlier release keeps the stored inventory.
+The emulators have the switches of the files that `local up` has loaded, and the links that the inventory had between them at its last load. `topology load` connects no emulated link.
+
+| Option | Meaning |
+|---|---|
+| `--topology FILE` | Node-link JSON, GraphML or GML |
+| `--controllers N` | Spread evenly over the regions of the topology |
+| `--wan FILE` | `{"regions": [...], "round_trip_ms": [[...]]}`. Half the round trip is added in each direction between any two controllers, and between a switch and a controller of another region. API clients are not delayed |
+| `--emulators N` | Emulator processes; by default one per 2,500 switches |
+| `--tls` | Mutual TLS for peers and switches; TLS and tokens for the API |
+
+With `--wan`, switches without a region are spread over the WAN regions. A topology region that the
+WAN file does not list takes the delays of an unused WAN region. A topology that is one unlisted
+region gets controllers in all WAN regions.
+
+| File in the directory | Content |
+|---|---|
+| `cluster.json` | Addresses and pids, for the client commands, `bench` and scripts |
+| `c1/`, `c2/`, ... | Each controller's configuration and data directory |
+| `logs/` | The output of each process |
+| `java-options.json` | The JVM options, sized for the topology and the cores. `NETQUORUM_JAVA_OPTIONS` is appended; any `-Xm` option in it replaces all computed heap sizes |

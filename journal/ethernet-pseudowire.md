@@ -47,3 +47,18 @@ An access port must therefore deliver single frames: GRO is off on the switch, a
 
 Through the real API, the rule that drops a second tag counted 1 of 12 frames, while its cached flow counted the other 11. The prototypes had set `vlan-limit=2` before the daemon started, and the guide sets it afterwards.
 With that order alone the prototype counted 1 of 10 as well. My explanation: the daemon probes the datapath's tag limit once, and later attributes a flow's statistics by a key with one tag. The guide now asks for a restart.
+
+## As built at commit 9f978fd3
+
+### Ethernet frames
+
+An Ethernet service carries frames of any type with at most one VLAN tag. On a link, the frame follows an outer Ethernet header, its tag and the labels.
+The ingress translates the VLAN id and keeps the priority. The tag leaves as 802.1Q, with DEI cleared ([MINOR-6](../docs/known-issues.md)).
+
+**MPLS frames, and frames that have a second tag after the translation, are dropped.** The ingress switch counts them:
+
+```sh
+ovs-ofctl -O OpenFlow13 dump-flows br0 table=94    # priority 3: MPLS; priority 2: a second tag
+```
+
+A service between two ports of one switch has no labels, and drops those frames only in a direction that adds a tag.

@@ -51,3 +51,20 @@ With the control's bias, an event costs 0.3 to 0.5 us: about 7% of applying a wr
 path, on the admission and state threads, is 19 to 24 us, of which it is about 2%. No cluster was timed with and without events.
 
 A capture takes the state thread 0.3 to 0.5 ms at that size. Full rings add 45 MB to its snapshot, which then has 86 MiB.
+
+## As built at commit 9f978fd3
+
+### Retention
+
+An event displaces only the oldest events of its own class. `discarded_until` in a reply is the time up to which matching events may be missing.
+To keep them longer, poll with `since` and deduplicate by `number`.
+
+| Class | Size, by the highest number of reservations so far | Typical events |
+|---|---|---|
+| Inventory, drains, tokens and tenants | 1 MiB | 15,000 |
+| `LINK_FAILED` | 1 MiB | 30,000 |
+| Restorations and other moves by the controllers | 160 bytes per reservation, from 2 to 64 MiB | 25,000 to 900,000 |
+| Applications' writes, and preemptions | 64 bytes per reservation, from 2 to 32 MiB | 30,000 to 500,000 |
+
+These sizes count twice in the [size of the cluster state](state-limit.md#size-of-the-cluster-state).
+An event costs each controller 0.3 to 0.5 µs, and a query scans 700,000 of them in 10 to 80 ms on a worker thread ([method](#cost)).

@@ -50,3 +50,43 @@ A switch that becomes slow after fast batches still loses its connection once.
 OpenFlow 1.3 does not announce an added rule. Listing 1.8 million rules every 5 s would cost each of 48 controllers about 8 Mbit/s (an estimate), and the
 listing every 2 minutes is too late. Two aggregate counts, with and without our cookie, cost four short messages, and their difference does not depend on our own
 writes. On Open vSwitch a foreign rule was reported after 3.1 s.
+
+## As built at commit 9f978fd3
+
+### Two switches with one dpid
+
+Nothing tells which of two such switches the inventory means, so neither is programmed. The switch counts as unreachable: its
+rules stay and forward, no new path uses it, and no change on it is confirmed. This ends 10 s after one of the two has disconnected, which covers the
+8 s that Open vSwitch may wait before it reconnects.
+
+All connections of one switch report the same generation and the same hardware addresses of its ports, and a port's duration rises from one read to the next. A difference counts only if the owner got no port status during the comparison, which is otherwise repeated. The owner compares its own connections
+with one dpid before step 3, and whenever another one opens. Standbys check every second that their connections report the epoch as their generation,
+and otherwise ask the owner for a comparison. They are also compared when either end has reconnected within an epoch; an owner compares 8 reconnected standbys at a time, about 125 per second at a round trip of 60 ms. A switch that is the only one connected with its dpid is always taken for the inventory's switch.
+
+Before each comparison the owner writes a new *marker* as the number of empty buckets, 1 to 256, of group `0x4e514944`, and the other connection must read it, twice with different markers. That group stays on the switch, and no rule uses it;
+other writers must not use its id. A switch that refuses the group is compared by the other values only.
+
+### Liveness
+
+| Connection | Probe | Timeout |
+|---|---|---|
+| Owner | Every 120 ms, rising to 200 ms from 960 to 1,600 owned switches, or up to 260 ms in a large [local cluster](../docs/local-cluster.md); the reply to a barrier, or a statistics request while the switch's load is read, replaces the echo | Unreachable after 1 s of silence, closed after 3 s. Each unanswered command adds 5 ms and a rule listing 2 s, up to 5 s |
+| Standby | After 10 s of silence | Closed after 20 s |
+
+A switch that answers probes must also answer every other request.
+
+| Request | Timeout | Next step |
+|---|---|---|
+| Barrier | 1 s, plus 5 ms per command of its batch, up to 6 s | The owner sends another barrier, and lists the tables again if only that one is answered. At the second timeout paths avoid the switch, and at the sixth the connection is closed |
+| Role, or a list of ports, rules or meters | 10 s without a part of the reply | The connection is closed |
+| Port statistics | 10 s | The request is repeated |
+
+A port is down if it has no carrier, is blocked, or is configured as down, `no-forward` or
+`no-receive`. On Open vSwitch, and on any switch that has set `OFPPS_LIVE` since it was fenced, a port without that bit is down too, so a failed BFD
+session reroutes paths.
+
+A controller that has heard no majority for 3 s closes its standby connections and accepts no new ones, so that switches
+dial controllers that can own them. It keeps the connection to each switch that it has fenced, and goes on reporting it.
+A controller that has not been a member for 3 s closes all its connections, and accepts none until it is added.
+
+Silence is counted in timer ticks, so a paused controller does not declare its switches dead.

@@ -13,3 +13,23 @@ reservations. `PathSearchBenchmark` prints both, for requests of 10 to 1,000 Mbi
 Minimum-delay routing sends all transit traffic through the one best spine of a region, so the backbone became a full mesh.
 That helped less than expected: the median spine is in range, but the busiest is still above it. The 20% refused on clos are
 mostly requests of the hottest endpoints, which alone ask for several times their 1.6 Tbit/s of uplinks.
+
+## As built at commit 9f978fd3
+
+### Generate
+
+```console
+$ bin/netquorum topology generate network.json --switches 30000 --regions 8 --shape clos --seed 1
+switches: 30000, links: 120000, regions: 8
+```
+
+These are the default options, and the same options always give the same file. The regions are the first `--regions` of
+seattle, los-angeles, denver, dallas, chicago, atlanta, miami and new-york. Each has up to four spines, linked to all
+other spines at 1.6 Tbit/s, and metro areas of about 240 switches. Edge links carry 400 or 800 Gbit/s. There are four
+links per switch, except in very small networks. A node's `role` is `spine`, `metro`, `aggregation` or `edge`.
+
+| `--shape` | Inside a metro area |
+|---|---|
+| `clos` | Edge switches have four uplinks, most of them to the aggregation switches of a pod. |
+| `rings` | Rings of 16 to 48 switches between two metro switches, with parallel fibers and express links. |
+| `mesh` | Each switch links to nearby ones, with some parallel links and links between metro areas. |

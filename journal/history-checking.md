@@ -99,3 +99,87 @@ the comparison's result was not measured.
 
 A storm named links by their inventory index, and the emulators read that as an index into the topology file. They differ after
 `topology remove-link`, so `FlappingLinks` now converts them.
+
+## As built at commit 9f978fd3
+
+### Writes on healthy links
+
+A link is *disturbed* if the run flaps or fails it, or a switch at its end, at any time: through `--flaps`, `--fail`, a trace's
+`link_down` or `switch_down`, or `--watch-events`. The same set applies to every phase, also before the failure.
+The share of such writes is still higher in a storm, since new paths then avoid those links. Without a disturbed link, the two keys have no samples.
+
+| Successful write | Is on healthy links if no disturbed link is on |
+|---|---|
+| Reserve | The path in its reply |
+| Resize | The last known path, and the path in its reply |
+| Release | The last known path |
+
+The last known path comes from the initial listing, the previous write, or the restoration after a failure. `bench` does not follow
+restorations in a flap storm, so the next write of such a reservation is left out. So is a write with an unknown or empty path.
+Refusals and timeouts have no path: read `outcome_counts` and `failure_ms` beside these keys. Until the element of a `busiest-` failure
+is selected, `bench` keeps about 100 bytes per write.
+
+A process knows only its own failures. If another one runs the storm, give both the same `--seed` and `--flap-links N`: without `--flaps`,
+that option only marks the links as disturbed.
+
+### Checks
+
+With `--history`, `bench` also traces up to 2,000 packets per second, copies the emulators' port and role
+logs, and audits the idle cluster at the end. Since the client avoids unhealthy controllers, `bench` adds single
+attempts at random controllers: strong reads, and 10 reserves per second that must be refused and book nothing.
+Controllers that are cut off by `--faults`, or whose last attempt found no quorum, also get feasible reserves of
+1 Mbit/s, which are released at the end. These requests are in the history and not in the report.
+`check` prints the evidence of each check, since a
+check without evidence proves nothing, and exits with 1 on a violation. `check --print` shows the
+entries; [history.proto](../bench/src/main/protobuf/history.proto) defines them.
+
+| Check | Violation |
+|---|---|
+| P1 durability | The final listing contradicts the calls on an id |
+| P2 linearizable reservations | No order of an id's calls explains their results. A write with `OUTCOME_UNKNOWN` may apply once, at any later time, or never |
+| P2 revision order | The pair (revision, state) goes backwards, or a revision has two paths or bandwidths |
+| P2 paths and delay bounds | A path is not a simple path of the topology, or misstates or exceeds its delay |
+| P2 justified NO_PATH | Links that never failed form a path within the bound of a reserve that got `NO_PATH`; up to 200 are sampled |
+| P2 justified NO_CAPACITY | No path of the topology is within the bound of a reserve that got `NO_CAPACITY`; up to 200 are sampled |
+| P2 capacity | A link read, or the paths that replies prove were held together, exceed a capacity |
+| P2 linearizable owners | An epoch is read after a higher one was read or accepted by the switch |
+| P3 | An epoch has two owners, or a switch accepts a command from a non-master or an older generation |
+| P4 | An age exceeds 500 ms; a link was not in the reported state within the age; a session goes backwards, or sees one outage twice; a minority understates `inventory_age_ms` or answers `UNREACHABLE` |
+| P5 | A controller without a majority acknowledges a write, or gives a definite refusal such as `NO_CAPACITY`, during a partition from `--faults` or `--partition` |
+| F1 | A packet loops; an installed reservation's packet, in either direction, matches no rule, leaves at another port, or meets a gate on a link that never failed; or a reply says `INSTALLED` before the flow cache forwards by the ingress rule. A switch is exempt for 10 s after its restart |
+| F3 | A rule of an unchanged reservation was rewritten after it was reported as installed, other than by the one conversion of a rule of 0.1.0 |
+| final | A packet leaves its committed path, or a switch has a rule or meter that no path uses, or a link an extra booking or a gate while it is up. Rules and gates are checked only if every switch is up |
+
+A controller that answers from an old or empty disk (P6) violates one of the P1 and P2 checks.
+
+### Report
+
+Each latency is `{p50, p99, max, count}` in milliseconds.
+
+| Key | Meaning |
+|---|---|
+| `operations_per_second`, `writes_per_second` | Successful ones; `requests_per_second` counts every outcome |
+| `outcome_counts` | `OK`, `NOT_SENT`, or the error reason |
+| `commit_ms` | Successful writes with `wait_for` `COMMITTED`, a random `--committed-share` of all |
+| `install_ms` | The other successful writes; `not_installed_count` of them returned another state |
+| `healthy_commit_ms`, `healthy_install_ms` | The subsets of those two [on healthy links](#writes-on-healthy-links) |
+| `refusal_ms`, `failure_ms`, `write_ms` | Definite refusals such as `NO_CAPACITY`; timeouts and unavailability; writes with any outcome |
+| `read_ms`, `view_read_ms` | Linearizable reads; topology and load reads |
+| `view_age_ms` | Age labels, of the workload and of 20 more topology reads per second |
+| `restore_ms` | From a failure until the flow caches forward an affected reservation on a working path, in each of its directions, in emulator time. After a failure of 1,000 or more, paths are traced up to 9 s later, so one that is released meanwhile counts as released. Flap storms are not included |
+| `restoration` | Counts of reservations affected, restored, released first, repaired first and unrestored, and the most writes of one ingress rule. The repaired and unrestored ones have no `restore_ms`, and are misses unless no path could exist, as for the `endpoint_failed_count` |
+| `restoration`, the floor | The most rules, and the most ingress rules, that one switch changed for the restored paths. With `--rule-limit`, the time that the former take (`floor_max_ms`), and the p99 of `restore_ms` if only ingress rules took time (`floor_p99_ms`) |
+| `switchover_ms`, `regional_switchover_ms` | Replaces `restore_ms` for a protected reservation; the subset whose failed path lay within one region |
+| `switchover` | Like `restoration`, for protected reservations. Those of `no_standby_count`, `standby_failed_count` and `endpoint_failed_count` cannot switch, and count as restorations. `bench` knows a standby path from the last reply, so one that was lost since counts as a slow switchover |
+| `event_visible_ms` | With `--watch-events`: from a change of one toggled link until a watch on every controller has shown it; at most 2,000 |
+| `longest_write_gap_ms` | The longest time during which writes waited or failed and none was acknowledged |
+| `schedule_lag_ms` | How late `bench` itself was |
+| `operations`, `phases` | The same figures per kind of request and per phase; each phase has its own `operations`, and the longest write gap that starts in it |
+| `timeline`, `events` | The same per `--interval-ms` by time of completion, with W and R per class; the injected faults |
+| `quorum_history`, `cluster_history` | Every setting that each controller has seen, with its reason and its time by that controller's clock; the changes of the leader and of the number of live, confirmed controllers, sampled every 200 ms. An entry with an empty `leader` and `live_count` 0 starts a period of at least 1 s in which no controller answered as ready; the next entry ends it |
+| `rule_count`, `static_rule_count`, `sentinel_count` | The rules of paths on all switches after the last phase, and apart from them the static rules and the sentinels |
+| `committed_ids` | The reservations that exist at the end |
+
+`bench admission HISTORY` compares the accepted bandwidth (new reservations plus growth) with that of
+constrained shortest path applied to the same writes one at a time, without failures. Use it on the
+replay of a trace: a generated workload releases only what the cluster accepted.

@@ -68,3 +68,40 @@ aim of 100 ms. Its vote took 58 ms, where the round trip is 26 ms; the cause was
 Queueing inflates even the minimum round trips, most of all those of the busy leader, so another region always looks better. A move must now gain more than
 the current queueing delay, and each recent change of leader lengthens the next tenure. In `PolicyTest`'s model of 180 s of saturation, the leader moved 5 times with
 neither rule, twice with only the longer tenures, and never with both.
+
+## As built at commit 9f978fd3
+
+### Elections and leadership transfers
+
+The [policy](#leaders-region) gives each controller a ranking of the candidates, and the first live one normally wins.
+The ranking affects only who wins, so controllers may disagree on it.
+
+1. A follower whose leader has timed out asks for pre-votes. A better-ranked controller that gets this request starts its own pre-vote.
+2. A voter that holds more of the failed leader's entries than a better-ranked candidate sends them with its pre-vote, up to one batch.
+   A candidate that lags further gets no vote from it.
+3. The first live candidate starts its election as soon as it has a quorum of pre-votes. Any other waits until 100 ms after its request,
+   or 250 ms if a better-ranked one has also asked. A candidate that cannot win therefore delays the others, but does not block them.
+
+A leadership transfer, for a drain or by the policy, refuses no request. Writes pause for about two round trips from the successor to a majority.
+
+1. The leader keeps appending until the successor has stored the log as it was at the start. The transfer fails if that takes over 1 s.
+2. The leader closes its log and names the successor in its appends. Every controller stays ready, and resends its unanswered
+   reservation proposals to the successor, which holds them. New commands wait at their origin.
+3. The successor starts its election, without a pre-vote, when it has the last entry. If it has not done so after 500 ms, the leader
+   reopens its log, and proposals return to it.
+
+### Leader's region
+
+The cost of a region is the predicted p99 of reservation commits at W = M, plus a fifth of their mean, for the writes of
+the last 60 s. The leader ranks all controllers by this cost, and sends them the ranking once per second. It decides
+[elections](#elections-and-leadership-transfers) and the successor of a draining leader. After a start of the whole cluster, the
+controllers exchange their round-trip times, and each computes the ranking itself.
+
+The policy moves a working leader if the same region saves at least 4% and 2 ms in two evaluations, 1 s apart. The saving must also exceed the
+current queueing delay of the round trips, since the measurements of saturated machines are wrong by about that much.
+
+- Until writes have continued for 45 s, and for 45 s after a controller fails or returns, the only target is the region that is
+  best for writes from all regions. Regions that begin their load one after another therefore cause one move.
+- The leader stays for 10 s after a controller fails, stalls or returns, and for 60 s after the loss of a whole region.
+- A new leader stays for at least 10 s. Each change of leader within 10 minutes of the previous one quadruples that, up to 5 minutes.
+- It never moves to a draining controller.

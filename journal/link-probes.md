@@ -54,3 +54,43 @@ such as the emulator's tables, so the differences are upper bounds for the probe
 
 After the restarts, the first status in which 99% of the links were fresh had no pending link either, so the time goes into taking over the switches, not into probing.
 I did not find out which part of the takeover has become slower; the listings now include the static rules.
+
+## As built at commit 9f978fd3
+
+### Verification
+
+Both ends of a link probe it: when the port comes up, the switch connects or gets a new owner, or the link is added, and otherwise every 40 to 60 s.
+`GET /v1/topology` and `netquorum topology` show the result.
+
+| `verification` | Meaning | New paths | Installed paths |
+|---|---|---|---|
+| `VERIFIED` | The probes of both ends return from the right ports | Yes | Stay |
+| `PENDING` | None has returned since the link was added, lost its carrier or was unreachable | No; a request that needs the link waits up to 1.5 s | Stay |
+| `SUSPECT` | Five probes in 3 s were lost | No | Move, make before break, or stay with the fault `LINK_SUSPECT`. They become `DOWN` only if no probe has returned since a carrier loss |
+| `MISCABLED` | A probe returned from another port. The link's `state` is `DOWN` | No | Move or become `DOWN`; the fault is `MISCABLED` |
+
+A link stays `PENDING` while one of its switches refuses the probe rules, as a full table does after an upgrade. A restoration that has no verified path may use such a link.
+
+A faulty link is probed again after 2 s, so a repair needs no command. `status` says where a cable leads, and its `pending_link_count` counts the links that await a probe:
+
+    switches with a problem: 2 (s1 is miscabled: port 1 leads to s2:2 instead of s2:1, ...)
+
+`verified_mtu` is the larger of 1512 and 1526 bytes at which probes pass in both directions, or 0. It decides whether paths use [shared segments](path-conversion.md#per-hop-paths).
+
+Probes find a link that loses nearly everything, within about a minute. Use [BFD](../docs/deployment.md) to find it faster. Equipment along a link must pass
+multicast and unicast frames of the Ethernet type `0x88b5`, which other writers cannot use on these switches. A link also becomes `SUSPECT` if unreserved traffic
+displaces its probes, which [queue 1](../docs/deployment.md#7-configure-the-ports) prevents, or if a foreign rule above priority 60000 in table 0 takes them.
+
+### How it works
+
+The owner sends a multicast frame through the port, in queue 1. [Static rules](segment-tables.md#rules) of the far switch write its dpid and port into the two addresses and
+return the frame, so that switch needs no control connection.
+
+| Invariant | Result |
+|---|---|
+| Only a link's port leads to the controller, and no rule passes such a frame from one port to another | A host on an access port can neither forge a verification nor load the controller |
+| A link is probed only after both of its switches have confirmed their rules for it | An upgrade moves no path |
+| A new owner starts from the last reported result | A takeover leaves links verified |
+| A probe counts as lost only after the switch has answered a later request | A slow switch or a paused controller makes no link suspect |
+| Loss justifies a refusal only once both ends report it | A restarted switch causes `STALE_VIEW`, not `NO_PATH` |
+| A controller probes 20,000 ports a second. Of those that lost their carrier twice in 4 s, it probes 500 and then 50 a second at once, and the others after 0.8 s with a carrier | A flap storm adds little load, and delays no other link |

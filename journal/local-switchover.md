@@ -61,3 +61,25 @@ On 48 machines, at the reference size and without a rule limit, two spine failur
 Paths within one region had 26 to 41 / 68 to 92 ms by load generator, so their target of 50 ms is missed, and propagation does not set the tail. It was not analyzed further. Candidates are the hosts, which lost up to 2 of 6 cores,
 the emulator's time to fail all links of a spine, the two intervals of 8 ms, and the command window of 128 at the busiest ingress, which changed about 300 rules.
 40 paths count as repaired first. A path that had left the switch before the failure, unknown to `bench`, is counted so too; which case these were was not checked.
+
+## As built at commit 9f978fd3
+
+### Switchover
+
+The owner of each ingress moves the traffic before the promotion, with one rule change that precedes all others of its switch. That needs no log, so it also works without a leader and on a minority side.
+
+| The ingress rule | Condition |
+|---|---|
+| Moves to the standby path | That is confirmed and not down, and the last reports show a link of `path` as down or gated |
+| Returns to `path` | Fresh reports show all its links as up, and, unless the standby path is down, none is damped or suspect and its switches have confirmed their rules again |
+
+Until the promotion, replies still name the failed path as `path`. Either path may carry the traffic at any time, so neither is freed before the ingress has confirmed that it has left it.
+The owner of the ingress must hear from the owner of an end of the failed link. If either has failed, the switchover waits for the [takeover](../docs/architecture.md#ownership), which needs a majority.
+
+| From the failure of the busiest switch, in ms | p50 | p99 | Target for the p99 |
+|---|---|---|---|
+| All protected paths | 40 | 96 | 100 |
+| Paths within one region | 41 | 92 | 50, missed |
+
+These are the worst region's figures in one [run on 48 machines](../docs/benchmarking.md#on-separate-hosts) with `--bench-option=--protected-share=0.1`, two failures and no rule limit. Of 3,874 paths, 40 were counted as repaired first and have no sample.
+The busiest ingress changed about 300 rules, which would take 150 ms at 2,000 changes/s.

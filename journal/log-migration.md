@@ -30,3 +30,11 @@ Five controllers of the release, with WAN delays, were killed 30 ms apart at 1,0
 the first takeover, which overwrites the rules of 0.1.0 in place, and `check` does not know about that conversion.
 
 Wrong guess: that the emulator of the release could stay for this test. It refuses the `set_queue` action, so in a first run no path was installed after the upgrade. No write was lost in that run either.
+
+## As built at commit 9f978fd3
+
+### Logs of release 0.1.0
+
+Release 0.1.0 logged commands, which every controller decided when it applied them. These entries stay in the log, committed or not, until a snapshot replaces them.
+The `migration` package decides each one by the rules of that release, and applies the result as a decision whose sequence number is the entry's log index.
+Existing revisions therefore keep their values, and new ones are higher.

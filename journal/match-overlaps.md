@@ -33,3 +33,21 @@ Open vSwitch 3.1.0 misdelivers packets of overlapping prefixes, and OpenFlow off
 - **How the leader knows the version.** The owner reports one bit with the switch's ports. Logging it would cost a decision per switch at each connection, and a switch condition would list every old switch as a problem, even without overlaps.
   The bit states support, so a switch without a report or a description is refused. A stale source makes the origin retry instead.
 - **Versions.** 3.5.0 is the first that was tested and passed. The description does not name the datapath, so the kernel datapath of an older version is refused too, until the operator marks the switch.
+
+## As built at commit 9f978fd3
+
+### Overlapping matches
+
+A two-way reservation has a match at each end. Two matches at one switch *overlap* if a packet can satisfy both, as do `in_port` 10 and `ipv4_destination` 10.0.0.0/24.
+
+| The new match | Result |
+|---|---|
+| Equals another one | `ALREADY_EXISTS` |
+| Overlaps another one | `MATCH_CONFLICT`, which names that reservation. If either has payload `ETHERNET`, `allow_overlap` does not change that |
+| Overlaps, with `allow_overlap` | Accepted; the [more specific match](segment-tables.md#rules) takes the common packets |
+| Overlaps and differs in a prefix, with `allow_overlap`, on a switch that may [misdeliver](../docs/deployment.md#overlapping-prefixes) such packets | `MATCH_CONFLICT`. An omitted prefix counts as /0 |
+
+The port, or the VLAN of a port, to which an Ethernet service delivers receives no other reservation's traffic: the later request gets `MATCH_CONFLICT`. An IPv4 match without `vlan` delivers to every VLAN.
+A new Ethernet service also waits up to 1 s, and then gets `OVERLOADED`, while a released reservation may still deliver there, that is, until its source has confirmed, lost its link or been removed.
+
+Only a new reservation is checked. An existing one can always be resized, restored and reserved again, with or without `allow_overlap`.

@@ -76,3 +76,33 @@ In each rolling run, the old command line also saved a backup from the first upg
 
 **The price.** An upgraded cluster still deletes another writer's unused meter of our format at any id, as 0.1.0 did, until it is restored
 with a higher id. So does a cluster that a build between the two releases created, since its snapshots have no id either.
+
+## As built at commit 9f978fd3
+
+### Meters
+
+A meter drops the packets above the reserved rate. Its burst is 5 ms of that rate and at least 600 kbit; `meter_burst_ms` and
+`meter_min_burst_kbit` in [config.json](../docs/configuration.md#configjson) change that. A link's queue must hold the sum of the bursts of its reservations.
+A sender should shape its traffic, because unshaped TCP reaches only a fraction of a metered rate.
+
+Open vSwitch refills a meter's bucket whenever its rate changes, so each resize admits one extra burst ([MINOR-9](../docs/known-issues.md)). The owner takes that back
+from a reservation that is resized repeatedly: it keeps the lower rate for a while before the next increase, and merges a long series of decreases.
+Such a resize becomes `INSTALLED` up to 2 s later. An occasional resize does not wait.
+
+netquorum owns the meters from the cluster's *first meter id* to 2^23 - 1, whatever their settings: it overwrites them, and deletes the unused ones. Lower ids belong to other writers.
+
+| Cluster created by | First meter id |
+|---|---|
+| `init`, `local up` | 101 |
+| `init --restore` | That of the cluster that wrote the backup |
+| `init --first-meter-id ID`, with or without `--restore` | `ID`, from 1 to 1,000,000 |
+
+The id is replicated state that nothing changes, so all controllers agree on it, added ones included. To change it,
+[restore a backup](lifecycle.md#backup-and-restore). After a raise, an installed reservation keeps its lower meter until it is released, `DOWN`, or moved at another rate.
+A lower meter that has no rule counts as another writer's, so stop the writes a few seconds before you stop the old cluster.
+
+The owner takes the lowest free id from the first, so by default a switch needs 100 more meters than reservations that start at it,
+counting those that were released or moved in the last second.
+
+Deleting a meter deletes its rules. A meter of the range that a foreign rule uses is therefore reported and left alone, and a reservation that had it gets another.
+The owner counts the rules of a meter one round trip before it changes or deletes it.

@@ -1,7 +1,7 @@
 # 48 controllers and 30,000 switches on one machine
 
 32 virtual cores (AMD EPYC), 125 GiB, fsync on, 200,000 reservations. Other work used up to 10 cores during some runs, so
-these figures rank options; each is one run. [docs/performance.md](../docs/performance.md) has the current ones.
+these figures rank options; each is one run. [figures-one-machine.md](figures-one-machine.md) has the current ones.
 
 ## Roofline
 
@@ -182,3 +182,53 @@ An echo still costs about 55 us on both ends together, two thirds of it in the k
 | ac3182a | 9,950 at 177 ms | 508 | 475 | 1,069 | 4,001 |
 
 The write path hardly changed between them, so the difference is probably variation. Another cluster, just before 73ca52a, reached p99 250 ms already at 8,702/s.
+
+## As built at commit 9f978fd3
+
+### Peer comparison
+
+    benchmarks/compare-peers --directory comparison --members 5,48
+
+Its results understate etcd and ZooKeeper, so no comparison is published. Their client races optimistic transactions against each other;
+a single admission process that batches its writes into either one commits more writes per second than netquorum does.
+
+The command needs `etcd` on the `PATH`; Maven fetches ZooKeeper. It starts each system in turn on this
+machine with fsync on, loads the reservations, and doubles and then bisects the offered rate. A rate
+is sustained if one of two trials has p99 under 250 ms and no timeout. Every trial is in
+`results.json`. The peers run at every size in `--members`, and netquorum only at the largest. netquorum
+first gets 90 s of unmeasured load for JIT compilation, and its clients use one controller per region.
+
+The peers get paths that were computed beforehand, only the writes that fit, and no rules to install.
+A write is one transaction that compares and updates each link of its path and writes the
+reservation, with retries on conflict. Clients connect to the leader and share a cache of link
+values, so a write without a conflict takes one round trip. Conflicts on busy links limit the peers;
+`--zipf 0` shows them with uniform endpoints. netquorum computes the paths and installs the rules
+within the measured time, and each of its histories must pass `check`.
+
+### Compilers and thread priorities
+
+The optimizing JIT compilers of controllers and emulators would compete with the cluster for minutes, so `local up` restricts them.
+The first row that fits applies:
+
+| Condition | Compiler |
+|---|---|
+| At least four cores per controller, or two below 100 switches | The JVM's default |
+| More than two controllers per core, or fewer than 100 switches | Only the fast one (`-XX:TieredStopAtLevel=1`) |
+| Otherwise | The optimizing one, with little inlining and without loop unrolling, vectorization or escape analysis |
+
+Each process has its own session, so Linux's autogroup scheduling shares the processors evenly between processes. Controllers are
+kept off two processors per three emulators, at most a quarter of all. Their heaps are touched at the start.
+
+Priorities keep requests from starving the threads that keep the view fresh. They do not apply to the `controller` command.
+
+| Threads | Nice value |
+|---|---|
+| Emulators, and a controller's garbage collector and its switch thread | 0 |
+| JIT compilers | 12 |
+| A controller's other threads | 8 |
+
+The values are absolute, so for a user who may raise priorities they also override `nice`.
+`NETQUORUM_JAVA_OPTIONS=-XX:ThreadPriorityPolicy=0` turns them off.
+
+With more than 420 switches per core, probing each switch every 120 ms would take over a quarter of the machine. `local up` then
+lengthens that period by up to 140 ms, with `-Dnetquorum.probeExtensionMillis`, and the view is older by as much.

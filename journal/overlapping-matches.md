@@ -28,3 +28,23 @@ IPv4 ingress priorities rose by 5,000, so the old rules would have been deleted 
 each is added again with the path that it has, in the order above, before the old copy is deleted. Writing the record's newest path instead would make a wide
 rule wait for the unconfirmed hops of a narrow one. With 103 reservations installed by 0f80cf2 on userspace Open vSwitch, 6,236 of 6,236 frames
 of four of them reached the right port during the upgrade (one run).
+
+## As built at commit 9f978fd3
+
+### Drop rules
+
+A wider match must not take the packets of a reservation that cannot forward them. A `DOWN` reservation has a drop rule in
+place of its ingress rule. So has a reservation with `match` whose ingress rule cannot be written yet: at once if a wider match overlaps it,
+and otherwise after 150 ms. A release deletes the rule, and the packets then belong to the wider match.
+
+A match gets its rule only after the narrower matches that overlap it have theirs, which also orders the rules of a restarted switch.
+A wider rule that the switch holds already takes the packets of a new narrow reservation until the switch has answered the first commands for that one.
+
+If the switch refuses even the drop rule, the owner overwrites the wider rules that would take those packets with drop rules, which needs no free entry.
+**Those wider reservations deliver nothing** until the switch accepts the narrow rule or its reservation is released. They are [`COMMITTED`](table-occupancy.md#lost-rules) meanwhile, with the fault `RULES_REFUSED`.
+
+### Rules of release 0.1.0
+
+The first owner after an upgrade converts the rules and meters while they carry traffic. It adds each IPv4 ingress rule at its new
+priority, narrowest first, and then deletes the old one, so the table needs free entries. In a full table the old rules keep forwarding, and are
+moved and resized at their old priority; in a nearly full one, each free entry converts about one rule per 3 s. Binding-label rules up to release 0.3.0 are replaced in the same way. The owner overwrites all other rules and meters in place.

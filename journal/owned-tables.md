@@ -96,3 +96,38 @@ Protecting a meter only once its foreign rule was listed left 5 s in which a rel
 | **Count before each change; a count that is too high adds a reference to the meter** | Chosen. The reservation gets a new meter by the existing rule for shared meters, and the next audit lists the tables, so a wrong count costs a meter for 5 s |
 
 The command stays in flight across both batches, so the reconciler's accounting of entries is unchanged. A resize costs one more round trip to the switch.
+
+## As built at commit 9f978fd3
+
+### Rules of other writers
+
+netquorum never overwrites or deletes a rule with another cookie, except in the move below. A rule in the handoff table takes no reserved packet, whatever its priority.
+
+A foreign rule in table 0 or a private table keeps working, and is [reported](../docs/incidents.md#problems-in-status). While table 0 has one with priority 0, there is no handoff rule.
+One that overlaps a reservation's rule, with at least its priority, is the fault `FOREIGN_RULE` of that reservation. If a switch has more than 256 rules from priority 35000 that can match IPv4 or MPLS, the others count as matching every packet.
+The owner counts the rules every 5 s, and lists them when a count changes, or else, up to 256 foreign ones, every 2 minutes. It deletes a rule that another writer adds with netquorum's cookie.
+
+`netquorum move-foreign-rules SWITCH...`, or `--all`, moves the foreign rules of table 0 to the handoff table without losing a packet. `--dry-run` only checks them.
+Their priorities and cookies stay, and their counters restart. They then get no reserved packet, and MPLS only if they name that Ethernet type, for which the move adds an [entry rule](#unknown-labels).
+On Open vSwitch, a `goto_table` to a lower table becomes a `resubmit`. An interrupted move leaves all rules working; repeat it.
+Their writer must not change the rules meanwhile, and must use the handoff table afterwards. A switch keeps all its rules where they are if one of them:
+
+- has a timeout, matches metadata, or is in a private table;
+- continues in a table that the handoff table cannot reach, or has an extension action that may refer to a table, such as `learn` or `ct`;
+- forwards MPLS without an `in_port`, or from a link;
+- would lose packets to a rule that the handoff table has already.
+
+It also keeps them if a rule of another table returns packets to table 0, where their metadata can miss the handoff rule. Groups and learned rules must not do that either; the move does not check them.
+A move is limited to 100,000 foreign rules on the switch, and to 2,000,000 pairs of a moved rule and one that the handoff table has already.
+
+### Unknown labels
+
+A label has a meaning on one link or source only, so the next switch would take a forwarded packet for another reservation's. A static rule therefore drops every MPLS packet that has no rule, as after a release.
+To use MPLS on a port that is not a link, add an *entry rule* to table 0, with a priority from 39901 to 39999 and any further match fields. Keep that traffic off the links.
+
+```sh
+ovs-ofctl -O OpenFlow13 add-flow br0 priority=39950,in_port=10,mpls,actions=goto_table:100
+```
+
+If table 0 has foreign rules that forward `mpls` when the drop rule is first written, as after an upgrade, it goes below them until they are moved. It never moves below a later foreign rule, and it stays until the switch holds its replacement.
+A foreign rule above the drop rule can forward unknown labels, and `status` says so.

@@ -63,3 +63,47 @@ so many first owners were remote. While much of the network is connecting, assig
 A move also left its switch without probes until the successor had fenced it, which raised the view's age. The previous owner now vouches
 for 600 ms more. It reports no port change in that time, because a change in two epochs delays reads with session tokens. The effect on the age
 was not measured.
+
+## As built at commit 9f978fd3
+
+### How owners are chosen
+
+Each controller reports to the log's leader its incarnation, whether it is ready or draining, the
+switches connected to it, and the peers that it cannot hear. It reports within 50 ms of a change, and
+every 500 ms otherwise. The leader proposes one command at a time, for up to 16,384 switches. A command
+skips every switch whose owner changed after it was planned, so duplicates and the commands of a deposed
+leader are harmless.
+
+The new owner is a ready controller that is connected to the switch: one in the switch's region if there
+is one, and among those the one with the fewest switches. A [drained](../docs/upgrade.md) controller is chosen only if no other one is connected.
+
+| Event | The switch moves |
+|---|---|
+| The leader and a majority of the members cannot hear the owner | At once |
+| The owner restarted, was removed from the cluster, or is drained or [degraded](slow-hosts.md#slow-hosts) | At once |
+| The leader has had no ready report from the owner for 5 s | At once |
+| The switch has no owner, or its owner is not connected and another controller is | After 200 ms, so that the other connections are reported too |
+| A quarter of the switches, and at least 64, had no connection and are connecting, and no controller has failed | When no connection has opened for 1 s, or after 5 s, so that the first owners are regional and balanced |
+| The switch needs a new owner and no ready controller is connected | To an interim owner: after 200 ms if its owner has failed, and otherwise after 3 s |
+| A connected controller is in the switch's region and the owner is not, or has over 25% fewer switches | Gradually, once that controller has been ready for 3 s, until the difference is 10% |
+
+Rebalancing moves at most 0.5% of the switches per second, or 8 if that is more, with at most 10,000 reservations that start at them, or one switch. The previous owner stops writing at
+once, and keeps verifying the switch for 600 ms or until a port changes, so that its view stays fresh while the successor fences it.
+
+A controller that has twice lost its connection to a switch that others still reached gets a **backoff** for that switch, since a connection behind an MTU black hole looks healthy
+while it is idle. It is then chosen last, and never by rebalancing. The backoff begins at one minute and doubles with each further loss, up to a day. The leader
+forgets it 10 minutes after its end, and a new leader starts without it.
+
+An **interim owner** is an owner without a connection. It reports the switch as unreachable, so that reads of
+the topology stay fresh, and it yields as soon as a connected controller is known. An owner that loses
+its connection while no other controller has one takes the same role without a new epoch.
+
+### Timing a failover
+
+A controller logs one line when it has reconciled the connected switches that one log entry moved to it from other owners:
+
+    Took over 169 switches from c7 at log index 31883: fenced after 76 ms, tables read after 163 ms, records loaded after 15 ms, reconciled after 183 ms
+
+The durations start when the entry is applied, and each is that of the slowest switch. "Records loaded" includes the read
+barrier. A failover ends with the last line, on any controller, that names a failed owner; lines that name only live owners
+are rebalancing. The leader's `Proposed new owners` marks the end of detection.

@@ -23,3 +23,17 @@ That restart also restarted the emulated switches, so it does not show that no p
 
 **Found by reading.** An inventory change simulates its detours and then logs them, and stops the controller if they differ. The view can change in between, and with it the form and the booked entries.
 The simulation now remembers each size that it read.
+
+## As built at commit 9f978fd3
+
+### Per-hop paths
+
+A path has one label and a rule of its own at each hop if any of these holds:
+
+- A link's [`verified_mtu`](link-probes.md#verification) is below 1512, or 1526 for Ethernet. Three labels need 8 bytes more than one.
+- The new shared rules would exceed a switch's [`max_rules`](booked-entries.md#bookings), or the memory for new reservations.
+- The labels are exhausted.
+
+The leader **converts** an installed path when that changes, by a move onto the same links: make before break, under a new `revision`, at up to 1,000 paths per second.
+A path returns to per-hop rules once a link that is up has failed the full-size probe for 10 s. If equipment lowers the MTU under a path without a carrier loss,
+its largest packets are lost until then, and until the next probe, which takes about a minute.

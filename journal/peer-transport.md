@@ -42,3 +42,14 @@ the boot's incarnation, and both state threads share one current process per mem
 The first refusal proves nothing, since the old host may have failed a moment ago. The error that names both addresses is
 raised once refusals have lasted 1.4 s. This rule gives stability and a diagnosis, and not safety: a partition shows each
 peer a different process. Safety comes from the incarnations in the log.
+
+## As built at commit 9f978fd3
+
+### Failure detection
+
+Controllers exchange a heartbeat after 200 ms without other traffic. A controller stops hearing a peer when
+their connection closes or after 700 ms of silence; after 3 s it closes its connections to that peer and
+dials again. Time during which the controller itself was paused does not count as silence. A wrong
+suspicion can cost a failover but never safety, which rests on the epochs.
+
+A controller that hears no majority and has lost its leader refuses writes at once. After 0.3 s, or 3 s with a leader, it closes its standby connections, so that switches [dial the majority](../docs/deployment.md).

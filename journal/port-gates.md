@@ -44,3 +44,23 @@ Sixty seeds with isolated ingresses closed 101 gates on per-hop paths, and forty
 - A seeded bug that reports the gate before the ingress rule is dropped survived a test with one slow rule: the evidence of the flow cache queues behind that very command. It takes a backlog of rules to show it.
 
 **Open.** A restarted neighbor that refuses its gate, and later accepts a shared rule before the gate's retry, would pass freed traffic until that retry. The gate's entry is booked, so only another writer can cause that.
+
+## As built at commit 9f978fd3
+
+### Port gates
+
+A switch that does not answer cannot confirm that it has left a path, and the path's rules on other switches may be shared. A *gate* stops such paths:
+a rule of priority 65535 at the neighbor, which drops all MPLS packets of that link. Probes still pass.
+
+| State | Begins when | Effect |
+|---|---|---|
+| Closing | A retired path starts on a link that is down or removed, and its ingress has not answered for 1 s | The neighbor writes the gate. The ingress turns each ingress rule that outputs on the link into a drop rule |
+| Closed | The neighbor has confirmed the gate | Frees each retired path that starts on the link, also those that are retired later |
+| Opening | The ingress has confirmed its drop rules | Frees those paths too. The neighbor deletes the gate |
+| Open | The neighbor has confirmed that | The link is usable again |
+
+Each state is a decision in the log. A confirmation names the decision that it answers, and waits for the [flow cache](revalidation-evidence.md#flow-caches). A restarted neighbor gets its gates before any rule of a path, and the port has no segment entry while its gate is missing.
+Until the gate is open, reservations treat both directions of the link as down, and a request that needs it gets `STALE_VIEW`.
+
+No gate closes on a link that is up or miscabled, nor on a removed one that has a carrier and a path of an active reservation. So **an unreachable ingress with such links keeps its released bandwidth booked**, and its traffic flowing, until it returns or is removed.
+If the neighbor is removed too, the next link of the path gets the gate.

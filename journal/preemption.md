@@ -37,3 +37,24 @@ Three controllers and the emulator on three cores of a busy host. 1,000 reservat
 The simulator's usual bandwidths marked 2 reservations as preempted in 6 seeds, so the seeds with priorities use three times as much. Of 60 seeds, 13 then failed with one rule too many.
 That was the checker: a `DOWN` reservation keeps the shared rules at its destination by design, and the other seeds had rarely ended with one. With those rules counted, the 13 pass.
 The final check now also fails if a `DOWN` reservation would fit by preempting.
+
+## As built at commit 9f978fd3
+
+### Priorities
+
+A reservation has a `priority` from 0, the highest, to 7. The default is 4, and a higher one needs an operator's token or one with [`highest_priority`](../docs/tokens.md).
+Broken paths are restored in the order of priority. A reserve, resize, edit or restoration that finds no path with free bandwidth *preempts* reservations of strictly lower priorities:
+
+1. The leader takes the shortest of the paths whose highest victim has the lowest priority.
+2. It selects victims on the full links: the lowest priority first, then those that keep one of [two paths](../docs/protection.md#add-a-standby-path), then the smallest one that suffices, or else the largest. It spares each one without which the path fits too.
+3. A victim that fits elsewhere moves there, make before break. Any other becomes `DOWN` with the reason `PREEMPTED`, and returns by itself when a path is free.
+4. The leader keeps the bandwidth from all other writes until the victims' sources have confirmed, and then admits the winner like any other path. So no link is overbooked at any moment.
+
+If the victims do not confirm within 3 s, the request gets `OVERLOADED` and they return. A change of leader likewise lets them return, unless the winner is admitted first.
+
+| Limit | Consequence |
+|---|---|
+| Only link bandwidth is preempted | Full tables and access ports refuse any priority |
+| A victim's source must be reachable, and both ends of a two-way one | Other victims or another path are chosen, or the request gets `NO_CAPACITY`. A dry run does not check this |
+| A path has at most 1,024 victims | Likewise. Grow a larger reservation in steps |
+| Drains, reroutes and the detours of a removal preempt nothing | They need free bandwidth, and `max_bandwidth_mbps` of a refusal counts only that |

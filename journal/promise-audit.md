@@ -636,7 +636,7 @@ Wrong guesses:
 | 40ea04b | 3,013 | 3,013, within 2.8 s | 0 | 838,500 | No violation in 74,732 calls |
 | c9291bd | 3,038 | 3,038, within 0.8 s | 0 | 1,232,500 | No violation in 75,129 calls |
 
-The cause is the [documented conversion](../docs/data-plane.md#rules-of-release-010): the first owner overwrites every rule of 0.1.0 in place. Paths, labels, cookies and rates stay;
+The cause is the [documented conversion](overlapping-matches.md#rules-of-release-010): the first owner overwrites every rule of 0.1.0 in place. Paths, labels, cookies and rates stay;
 the rules that output on a link get queue 1, and meters get the new burst. `check` counts a rewritten rule only if it traced the reservation afterwards and a still later reply had the
 revision from before the upgrade. That is rare, and did not happen in these two runs. Of the seven, `check` prints five; they belong to two reservations that were read just after the conversion. The
 product is right, and `check` can report this on any history that spans the upgrade.
@@ -669,3 +669,75 @@ All seeds were new, no run was repeated, and none of the 37 checks found a viola
 - The histories examined reached neither documented case of a confirmation that takes over 1 s: a link read with `retiring_mbps`, or `OVERLOADED` for an unconfirmed release.
 - Not checked: the waits of backups and inventory changes for a notice, exclusive paths of more than one link, `MultiplexCalls` outside the upgrade runs, and Open vSwitch. No scenario targets the fix in ac80d21.
 - `mixed` ran one round per commit. The other gaps of the previous audits remain.
+
+## As built at commit 9f978fd3
+
+### The audit
+
+`audit/` is a second client and checker. It uses only HTTP, gRPC, OpenFlow, the command line and the documented files, and shares no code
+with `bench` or `check`. It needs `/usr/bin/python3` with grpcio and grpcio-tools (Debian: `python3-grpcio`,
+`python3-grpc-tools`), and for a local run a C compiler.
+
+```sh
+audit/run [--seed N] [--duration SECONDS] [--controllers N]   # four local clusters in turn; about 12 minutes
+audit/run --group mixed --duration 600 --seed N               # 10 minutes of mixed faults
+audit/run --only faults --duration 0 --scenario slow_disks    # one scenario; --help lists them
+audit/run --url URL... [--token-file FILE --authority PEM] --duration SECONDS --history history.jsonl
+audit/run --check history.jsonl faults.jsonl
+python3 audit/test_checks.py                                  # each check rejects a corrupted history
+```
+
+`AuditTest` runs the last command, and with `--duration 0` each scenario of the groups `faults` and `mixed` once, and three of `notices`.
+
+The latest audit, of commit ac80d21, found no violation. It ran `faults`, `mixed` and `notices` on one machine, and the clients of `notices` on separate machines,
+with TLS, partitions, power losses and empty disks. `rollbacks` and an upgrade from 0.1.0 under load passed on c9291bd, which lacks only one fix of the leader's path search.
+
+A local run first probes a healthy cluster: paths against a shortest-path oracle, races for the last capacity,
+retries, paging, inventory changes, public names and bad input. It then records concurrent clients, with half of their calls
+over gRPC. They race on the same ids, with and without `expected_revision`, cancel reserves that arrive late, keep view sessions
+with tokens and with cookies, and resume watches on other controllers. Each group of faults has a cluster of its own:
+
+| Group | Target | Faults |
+|---|---|---|
+| `faults` | Controllers | Killed, paused and partitioned, also while they hold abandoned writes or miss an inventory change; all restarted or rebooted; a drain on the minority side; quorums pinned at random |
+| | Members | One is added while the leader dies; the leader is removed and added again |
+| | Disks | Wiped, old or corrupt, also the only reachable copy of the newest writes; syncs of 400 ms, with an election |
+| | Wall clocks | Steps of 10 ms to 12 days in both directions, during a link failure and a partition |
+| | Network | Links and switches fail; one switch pauses repeatedly for 0.2 to 0.9 s |
+| `rollbacks` | 3 members | A copy of a follower's host runs on the other side of a partition |
+| | 7 members | The first 3 return behind a partition with their disks from before the growth. With 3 dead, survivors restart and reboot |
+| | 9 members | The previous 7 return without the last two additions, while one new member is paused |
+| `mixed` | Tokens | Clients keep using revoked tokens, also at controllers that return with old and empty disks. This cluster uses TLS |
+| | 3 to 7 members | Each round overlaps one membership change with random restarts, reboots, kills, pauses, hung disks, partitions, and old or empty disks, with and without the [two records](../docs/storage.md#records-outside-the-data-directory). Some rounds first restore and cut off an earlier membership. Removed controllers keep running. The faults stay within the [assumptions](../docs/guarantees.md#assumptions) |
+| `notices` | Ingress owners and the leader | With syncs of 60 ms, they are partitioned, killed or paused between an installation and its confirmation. The leader is drained, and is cut off just after a burst has overloaded a follower |
+
+In the group `notices`, 12 more clients each fill, shrink and free a link direction that nobody else uses, so they know what every reply must say. After each write they
+read, list, start a watch or repeat an earlier `request_id` on other controllers. With `--url`, these clients run on the links of switches named `exclusive-*`, which need 1,000 Mbit/s and a delay of 1 us.
+
+A library that is preloaded into the cluster's processes injects the clock steps and the slow or hung syncs; the machine is not
+affected. The audit prints each check with its evidence count, and exits with 1 on a violation.
+The seed fixes the topology and the random choices, but not the timing.
+
+The cluster counts as healthy during probes without faults, for 0.5 s after all controllers are ready again, and while the final state
+is read. A refused or closed connection, a reset stream or a truncated body is then a violation. A client timeout (8 s) is not,
+since a busy machine can cause one; neither is the failure of a connection that has had no reply since the last fault.
+
+The audit checks less than is promised in these respects:
+
+- P2: link bookings are compared with the capacity throughout, but with the reservations only in a healthy cluster.
+  Of ownership reads, it checks that an epoch has one owner and never decreases.
+- P4: it reads one switch at a time. It checks the age of a read that waits for a late switch, but not that the read waits.
+- P6: it sees answers and each controller's leader, not votes. Several scenarios leave a quorum running without the newest writes.
+- It does not check the `faults` of a reservation or the link state `UNREACHABLE`, and causes no [fork](../docs/guarantees.md#what-cannot-be-detected).
+- It does not alter the rate of a monotonic clock or drop unsynced writes, as the simulator does, or watch the topology.
+
+With `--url` the audit injects no fault. List all controllers, run no other writer, and end all faults before the
+duration does; the audit then releases its reservations. Checks that need to know the faults print `no evidence`.
+For P5, P6 and complete replies, write the faults and the healthy periods in Unix seconds of the audit's host, with one record for each
+side that lacks a majority, and merge them with `--check`:
+
+```json
+{"op": "minority", "outcome": "OK", "start": 1800000000.0, "end": 1800000009.5, "urls": ["https://host4:7500"]}
+{"op": "rollback", "outcome": "OK", "start": 1800000020.0, "end": 1800000020.0, "url": "https://host2:7500"}
+{"op": "healthy", "outcome": "OK", "start": 1800000030.0, "end": 1800000060.0, "urls": ["https://host1:7500", "https://host2:7500"]}
+```

@@ -30,3 +30,31 @@ A removal uses the indexed finder of the current inventory with its links masked
 with all switches silent for 0.7 s, an unforced removal succeeded in 2 of 2 tries. The planner's view now has no late reports, so that removal gets `STALE_VIEW`, and a forced one leaves those reservations to restoration.
 
 **Older controllers** drop unknown fields, so 0.3.0 would execute a dry run. The fence reply now has `api_version`, and the Java client sends no dry run or unforced removal without it.
+
+## As built at commit 9f978fd3
+
+### Remove a link or a switch
+
+```sh
+netquorum topology remove-link a 1                          # the link on port 1 of switch a
+netquorum topology remove-switch a                          # the switch and all its links
+netquorum topology remove-switch a --release-reservations
+netquorum topology remove-link a 1 --dry-run                # lists what would move or become DOWN
+```
+
+| Reservation | Effect |
+|---|---|
+| Crosses the link or switch, and a detour fits | Rerouted, make before break. The detour is booked with the removal, so no other write can take it. The command does not wait for its installation: unplug the link once the moved reservations are `INSTALLED` |
+| Crosses it, and no detour fits beside those of the others | Refuses the removal, which changes nothing, and is named. With `--force` it is named too, and is `DOWN` until a path exists |
+| Starts or ends at the switch | Refuses the removal and is named, unless `--release-reservations` releases it |
+| Released, but its ingress is the removed switch and never confirmed | Its bandwidth (`retiring_mbps`) and labels are freed once the neighbor has closed a [gate](port-gates.md#port-gates). The command waits up to 4 s for that. Remove a dead neighbor too |
+
+The same holds for a `topology load` that raises a delay above a reservation's bound; links that the same load adds are not yet detours. The refusal is `NO_CAPACITY` or `NO_PATH`, or
+`STALE_VIEW` if a detour needs links of unknown state. The dry run of a removal lists the reservations that would be `DOWN`, instead of failing for them. The reply has `moved_ids` and `down_ids`, at most 10,000 each, with their counts.
+
+Those gates drop whatever a removed switch still sends, until it has lost its rules or another link on the port is verified. If it is connected, or connects
+later, it is fenced and its rules and meters are deleted.
+
+`topology load` adds a link or switch again, so also delete it from your file. A removed switch may return with another `dpid`, as
+after a change of hardware, but no other id can take its old one. The ports of a removed link can get another link once no path
+is booked on it. Labels continue from where they stopped on that port, and the epochs and binding labels of an id continue under a new `dpid`.

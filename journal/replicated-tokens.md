@@ -56,3 +56,47 @@ same path, so there is one way to get the first tokens.
 
 Tokens in a backup would spare clients a new secret, but a restore would revive every token revoked since. Clients need the new
 authority's certificate after a restore in any case.
+
+## As built at commit 9f978fd3
+
+### Controllers without a leader
+
+Tokens are part of the replicated log. A controller that might have missed a revocation serves less, and answers
+`NO_QUORUM` to the rest:
+
+| The controller | Serves |
+|---|---|
+| Has caught up, knows no newer tokens than those of its log, and has verified its tokens by a linearizable read or a commit that began within the last 2.5 s. It does so twice a second, and is not ready otherwise | Everything |
+| Has answers of a majority from the last 2.5 s, with the tokens of at least half of the members. An empty disk has none. A peer whose newer log has other members counts only with their majority | `status`, metrics, reads of quorums, topology and load, and `accept-disks`, with the newest of those tokens |
+| Has had such answers, or the tokens of a controller of the first row, since its start | The same without `accept-disks`. An unknown token gets `NO_QUORUM`, since it may be new |
+| Has had neither | Nothing that needs a token, since its disk may be old. The error names the controllers that do not answer |
+
+On a controller that runs but is cut off or removed, a revoked token therefore keeps the reads of the third row. A majority
+on which no disk has the revocation, because disks were restored from copies, also accepts it for `accept-disks` until a
+controller that has it answers. `accept-disks` keeps every token change that one of the running controllers has stored, and loses the others.
+
+If most disks are lost, `accept-disks` needs an empty disk to count. Start that controller once, stop it, delete the file
+`tokens` from its data directory, and start it again. Then send `accept-disks` to a controller that has its data.
+
+### After a fork
+
+The side that survives a [fork](restarts-and-old-disks.md#forks) keeps its own tokens. Repeat there the changes, including revocations, that only the other side made.
+
+Without a leader, the newest tokens are those stored under the newest membership, and then after the latest `accept-disks`, by the clock of its leader.
+Controllers store their tokens again just after a membership change. If the tokens of both sides have the same membership,
+the older ones look like those of restored disks. The newer ones then count for `status` and `accept-disks` until there is a leader, and `accept-disks` keeps them.
+
+### tokens.json
+
+This file holds a cluster's first tokens:
+
+```json
+{"tokens": [{"name": "billing", "role": "reader", "sha256": "<output of: printf %s SECRET | sha256sum>"}]}
+```
+
+A controller reads it once: at its first start on a data directory that `init` or release 0.1.0 wrote. Later edits have no
+effect, and neither has the file of an added controller or of one with an empty disk.
+
+The cluster imports the tokens that the files of all members have, each with its lowest role, and controllers log a warning
+for the others. A member that was down during the import removes the imported tokens that its file lacks when it returns.
+A token without a unique name gets one from its hash, such as `billing-d4735e3a`.

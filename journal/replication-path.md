@@ -54,3 +54,50 @@ ever. It now competes for 150 ms only.
 
 Simulated write gaps at W = 45, seen from the farthest region: 340 ms when the leader's connections close, 700 ms
 when it goes silent, and 520 ms to lower W after a whole region dies.
+
+## As built at commit 9f978fd3
+
+### Writes
+
+1. The leader collects admission's blocks, and the ownership commands that controllers send to it.
+2. It sends a batch to one relay in each region, which forwards it. It serves its own region directly if that has fewer than three followers or is a majority.
+3. Each replica acknowledges to its relay after fsync. A relay sends its region's acknowledgements to the
+   leader and to every other relay.
+4. Each relay counts them and tells its region. An entry is **committed**, and applied, once a majority holds
+   it. It is **visible**, and may be answered, once W confirmed replicas hold it. Only an entry of the current
+   term is counted; it carries all earlier ones with it.
+
+The commit and election quorums are never resized, so no choice of W and R can lose a write.
+Every append also carries the commit index, for relays that have missed acknowledgements.
+A follower whose answer is overdue, by its own fault or its relay's, is served directly for one second.
+A follower that lags gets entries from the leader's memory or disk, or pulls a snapshot. Once it is 250 ms behind another follower of its region, the leader
+sends only headers, to that follower, which adds the entries from its own memory. That lasts until it has caught up, and at least 5 s.
+
+### Flow control
+
+Heartbeats share a connection with entries, so whatever is queued must drain quickly. A `ThroughputWindow` is a base size plus the bytes that were delivered in about the last 300 ms.
+
+- Admission pauses while the uncommitted entries fill a window with a base of 128 KiB. An excess stays in its queue, where it is shed.
+- A follower that catches up, or is stalled, gets entries only within a window of its own, with a base of 64 KiB.
+- While a large message, such as a snapshot chunk, arrives, its bytes count as the leader's heartbeat, and the follower keeps acknowledging.
+- After 2 s without a complete append, that follower also requests and grants pre-votes, so a majority replaces a leader whose uplink is congested. The timeout grows fourfold after each term in which it expired, in case every link is slow, and resets after 60 s without such a delay.
+
+### Durations and bounds
+
+| Item | Value |
+|---|---|
+| Batch interval | none when idle; otherwise the largest of 1 ms, N x 62.5 us, and an eighth of the round trip to a majority up to 3 ms |
+| Heartbeat | 100 ms |
+| TCP keepalive of each peer connection, on Linux | Every 2 s when idle; it closes after 10 s without an acknowledgement |
+| Election timeout | 500 ms; 150 ms if the failure detector has reported the leader dead since its last message |
+| Wait for the winner of an election | Until the own vote is durable, then 600 ms, or up to 2.7 s after repeated candidacies. Pre-votes are refused until 300 ms after that sync. Votes count for their whole term |
+| A relay's wait for its slowest member | A third of the batch interval; half with one member |
+| Leader without a quorum steps down, and tells its followers, after | 800 ms |
+| Lease | 590 ms at the holder, at least 650 ms at the leader |
+| Read timeout | 1.8 s; sooner if too few replicas are reachable |
+| Applied entries kept in memory | 24 MiB |
+| Entries not yet applied or synced at the leader | Admission pauses at 2 MiB, and appending at 8 MiB |
+| Committed entries not yet applied | 8 MiB are delivered; from 24 MiB a follower stores no more |
+| Waiting commands | 8 MiB per class; further ones are dropped, and their proposers repeat them |
+| Snapshot interval | twice the snapshot's size and at least 32 MiB of log; while no peer reads it, at most 80 MiB or a third of its size; plus up to 47% by controller id |
+| Log kept on disk | since the snapshot before the newest |

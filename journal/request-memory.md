@@ -50,3 +50,30 @@ They count against no token: on a heap of 256 MiB they would otherwise refuse ev
 
 A retry without a fence whose `retry_age_ms` is under 15 minutes could run if the memory lacks it. But its first attempt may have had a fence, and be evicted from the ring.
 That retry was safe in 0.3.0, so it still gets `OUTCOME_UNKNOWN` once the ring has turned over. A filter of the evicted keys would settle most of them, for about 16 MB more; not built.
+
+## As built at commit 9f978fd3
+
+### Retries
+
+To retry a reserve, resize or release, send the same random, non-zero `request_id` in every attempt; at most one takes
+effect. Once an attempt had an unknown outcome, also send `retry_age_ms`, the time since the first attempt. A retry that is not found,
+and is older than the last 524,288 outcomes, then has no effect and gets `OUTCOME_UNKNOWN`; read the reservation. An unknown outcome is settled only by a later success,
+`NOT_FOUND`, `ALREADY_EXISTS`, `NO_PATH`, `NO_CAPACITY`, `MATCH_CONFLICT`, `QUOTA_EXCEEDED` or `REVISION_MISMATCH`. A retry of a reserve or resize gets `NOT_FOUND` if the
+reservation has been released since the attempt that took effect.
+
+| The cluster remembers | For at least |
+|---|---|
+| The outcome of a write with a `request_id` and no [fence](abandoned-writes.md#abandoned-writes) | 15 minutes, whatever the load. Restarts and times without a leader only extend that |
+| A `cancel_request_id` | The same 15 minutes, and the last 131,072 |
+| Any outcome | The last 524,288, and the last 131,072 successes. Beyond them, a write with a fence is protected by its `retry_age_ms` or its original fence |
+
+The 15-minute memory never forgets early. When it is full, a write that needs an entry gets `OVERLOADED` and has no effect; other writes continue.
+All tokens share two thirds of it. Each token can also always hold a sixth of it, divided by the number of tokens, unless that number has more than doubled within 15 minutes.
+
+| Smallest heap | Entries | Sustained entries/s, shared | Guaranteed to each of 3 tokens |
+|---|---|---|---|
+| 256 MiB | 123,000 | 86 | 7 |
+| 2 GiB | 3,570,000 | 2,500 | 200 |
+| 3.3 GiB or more | 6,000,000 | 4,200 | 350 |
+
+A release with a `request_id`, a `cancel_request_id` and no fence needs two entries.

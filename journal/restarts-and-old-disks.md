@@ -76,3 +76,64 @@ quorum, so this is a stated limit.
 ## Results
 
 20,000 seeds with all fault kinds pass, with 10.8 million operations checked, and so do 8,000 that draw from lists centered on clones, rollbacks and membership changes.
+
+## As built at commit 9f978fd3
+
+### Restarts
+
+Every boot of a controller has a random incarnation. A boot is **confirmed** once its disk is known to hold everything that the
+controller has promised. Until then it answers no read, and counts toward neither W nor R.
+
+The [runtime record](../docs/storage.md#records-outside-the-data-directory) outlives the process but not the kernel. It holds the term, the vote,
+the last durable entry and whether the process was confirmed, and is written after each fsync and before the messages that depend on it.
+
+| The boot finds | Result |
+|---|---|
+| A record of a confirmed process, and a disk that holds at least what it names | It is confirmed at once. It inherits no lease, and is ready once it has caught up |
+| A disk that holds less than the record, or is empty or corrupt | It is unconfirmed and **damaged**, and first records that |
+| No record, as after a reboot, or that of an unconfirmed process | It is unconfirmed, because a restored backup would look the same |
+
+An unconfirmed boot is confirmed when it durably holds a committed entry that names its incarnation. If it has a predecessor, it also
+waits one lease duration from the arrival of that entry, since the predecessor may still answer reads.
+
+An election or commit needs M confirmed members. Without those it needs N - M + 1 + s members, where s is `tolerated_rollbacks` (by default and at most floor(N/2)).
+They must be more than M or all N unless s is 0, and M of them must be undamaged. Half of an even cluster and one replacement host are therefore no quorum.
+An unconfirmed member counts only for an election that began, or an entry that was created, after it booted.
+
+Processes can therefore restart freely while a majority runs, but after a reboot of all hosts the cluster waits for every member.
+The status of every controller names the missing ones. An operator who knows that no disk was rolled back can accept the disks present,
+and a majority then suffices. The candidate also needs the pre-vote of every member that it or one of its voters has reached since the acceptance,
+so it has the newest log that remains. The acceptance lasts until a majority is confirmed, across changes of leader, and at most 10 s. The command succeeds only then.
+
+### Earlier memberships
+
+An old log may name earlier members, whose quorums need not intersect the current ones. Each controller therefore keeps the newest
+membership that it knows to be committed in its **membership record**, outside the data directory, and announces it to its peers twice a
+second. The term and index of that entry are the **vote floor**.
+
+- A controller votes only for a candidate whose last entry is at or above the floor, and campaigns only if its own log contains the entry.
+- It raises its term to that of the floor, so that it follows no leader from before the change.
+- An unconfirmed boot casts no vote for 2 s, so that a running member which its old log does not name can reach it first.
+- Accepting the disks does not lower the floor.
+
+### One process per member
+
+A process locks its runtime record, so a second one on the same host exits. A process on another host, such as a clone of the machine, has no
+record and is unconfirmed. The entry that names an unconfirmed boot **replaces** all earlier boots of that member:
+
+- A controller whose log holds the entry, committed or not, ignores the messages and acknowledgements of a replaced process, and tells it so.
+- A process that learns that it was replaced clears its record and exits.
+- A read answer lists the replacements that the reader has not applied, and the reader discards the answers of replaced processes.
+- The leader names only a boot that has seen the member's last such entry, so a late message of a dead boot cannot replace a live one.
+
+Every majority that includes the replaced process also includes a holder of the entry. With `tolerated_rollbacks` 0, half of the members may not, which is why a read
+without a lease needs a majority.
+
+### Forks
+
+Faults [beyond the assumptions](../docs/guarantees.md#what-cannot-be-detected) can make two groups commit different entries. The first entry of each
+term holds a random id, entries match only if their terms and ids do, and every message names its sender's last committed entry. A controller whose
+committed entries contradict that ignores the sender, tells it, and raises an alarm in its log and in the status of all that agree with it.
+
+A side whose history lacks the newest membership records it and exits, however large that side is. If both histories contain it, a controller continues only if
+a majority of its members agrees. An exit leaves the log unchanged. [Operations](../docs/incidents.md#forks-and-duplicate-processes) has the remedy.

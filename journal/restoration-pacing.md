@@ -175,3 +175,13 @@ State threads ran at a quarter of a core meanwhile. So the searches were fast, a
 
 The window protects two things. The switches work in parallel, so the base is now a quarter of their number, which lets a burst cover the 150,000 paths of that size; at the reference size it rises to 7,500.
 The leader is serial and sheds beyond 65,536 queued changes, so undecided changes have a limit of their own, 32,768. The effect on the time to restore, and on new requests, is not measured yet.
+
+## As built at commit 9f978fd3
+
+### Flap damping
+
+Each failure of a port adds 1 to a penalty with a half-life of 4 s, capped at 4. The link is `damped`
+from when the penalty exceeds 2 until it falls below 1. Two failures therefore never damp a link,
+failures less than 4 s apart eventually do, and damping ends at most 8 s after the last one. A damped
+link carries a new path only if no other path exists; its state is still reported as it is. A new owner starts with no penalty.
+When a damped link fails again, a reservation that has no undamped alternative waits 1.5 s for it to return, before it moves or becomes `DOWN`.

@@ -60,3 +60,27 @@ and the loop end was requested after the first, so the confirmation waited for a
 With 60,000 flows, no frame sent after any of 10 reserves and 10 releases took the old rule (`noFrameAfterAReplyTakesAnOldRuleOfALargeFlowCache` with `-DcachedFlowCount=60000`). That is slower than the timer, which would have been too short.
 The emulator was faster than the real switch here; the switch shared its cores with three other daemons and the senders, so this does not calibrate the model.
 On the kernel datapath in QEMU, over TLS, rounds with 2,000 flows took up to 2.1 s, and the reserve rightly returned `COMMITTED` at its deadline. The test used 200 flows there for a while, which a review judged weaker. It has 2,000 again, and repeats the call until the reply says `INSTALLED` or `confirmed`.
+
+## As built at commit 9f978fd3
+
+### Flow caches
+
+Open vSwitch forwards by cached old rules until it has *revalidated* its flow cache, which ends after its barrier reply. The ingress owner therefore waits between a rule change, or its listing of the switch, and the confirmation.
+This delays `INSTALLED`, `confirmed: true`, the reuse of bandwidth and the deletion of old rules and meters, but no new rule and no restoration. After a move, the meter rises above the old path's booking only then. A resize that changes only the meter of an older rule does not wait.
+
+| Switch | The owner waits for |
+|---|---|
+| With `flow_cache_lag_ms` in the [inventory](../docs/topology-files.md#limits-and-risk-groups) | That time. Set it for hardware offload, and for derivatives of Open vSwitch, where the evidence is untested |
+| Other Open vSwitch | Evidence of a complete revalidation, however long it takes: two round trips and two to three rounds, each about 3 µs per cached flow and at least 5 ms |
+| The same, while it refuses the sentinels or has no entry for one | 3 s |
+| Any other | `flow_cache_lag_ms` of [config.json](../docs/configuration.md#configjson), 400 by default. Use 0 only for switches that apply a rule before their barrier reply |
+
+Lowering a lag shortens no wait that has begun.
+
+The evidence comes from *sentinels*, rules that no packet matches. Open vSwitch expires rules only after a round, so a sentinel that is overwritten with an idle timeout below its age reports the end of the next one.
+The second such expiry after a change ends a round that began after it, and covers all changes before it. This behavior is undocumented; CI tests it with packets on both datapaths.
+A report that is missing for 2 s is requested again and confirms nothing; the third in a row is logged.
+
+Each round consumes one sentinel. Its replacement goes with the next change or probe, and is usable after 1 s. A switch starts with 8, which give four confirmations per second, and gets up to 256 as its rate demands.
+A write can therefore take up to 1 s longer right after the switch has restarted, and about 300 ms longer in the first second of a burst.
+A switch with a limit holds only its [booking](booked-entries.md#bookings): 1/64 of `max_rules`, from 9 to 257 entries, or 9 with a learned limit.

@@ -47,3 +47,17 @@ A logged mark per rule, with the state derived at each read, would save those re
 | `RandomFaultSimulationTest` with per-hop paths, one and two segments, and the lowest free label | 200 seeds pass |
 | 13 mutations, one per safety rule | Each fails its named test |
 | Whole controllers | One seed showed that a link's removal deletes its segment entry rule while an upstream ingress still sends. Those packets may be dropped. But they reached the binding-label rules, whose labels share the range of segment labels, so those rules must match only the last label |
+
+## As built at commit 9f978fd3
+
+### Confirmations
+
+A confirmation names one transit or egress rule, shared or not, and serves every path that it was sent for. Once a path's own confirmation is logged, its ingress rule needs no other.
+
+| The ingress owner counts it only if | Reason |
+|---|---|
+| It names the rule's action and allocating decision | The label may have had another rule, or another leader may have used the sequence number |
+| Its sender had seen the path's decision | The end of an earlier confirmation may have been lost |
+| No entry of a higher term was applied before the path | The sender removes the early rules of entries that a new leader overtook |
+| The switch still has the sender's epoch | An owner that took over before the entry removes an early rule as an orphan |
+| The sender has not reported the end of its connection, or a lost rule | OpenFlow has no boot id, so the switch may have restarted |

@@ -77,3 +77,26 @@ that case. The meters alone (24 bytes each, 200,000 in all) are now listed every
 The dozen message types are written directly on `ByteBuf`. openflowj had been measured at 2.3 KB of garbage
 per flow-mod, or 345 MB/s at 150,000 flow-mods/s, and throws on the role-status message of Open vSwitch. It
 remains the oracle of the codec test.
+
+## As built at commit 9f978fd3
+
+### Installing a path
+
+1. Each hop's owner writes the rules that its switch lacks: [before the commit](early-installation.md#before-the-commit) if it can, otherwise
+   at the commit. At the commit, the ingress owner writes a new meter, unless the reservation has one of the same rate.
+2. Each hop's owner [confirms](rule-confirmations.md#confirmations) the path's rules to the ingress owner, at once if the switch holds them. A waiting ingress also asks for
+   the missing confirmations, after 150 ms and then at least every second, so lost messages and owner changes cost only time.
+3. When all hops are confirmed and the entry is committed, one flow-mod moves the traffic to the new
+   path and meter. Until then the previous ingress rule stays, also under a new owner.
+4. Once the [flow cache](revalidation-evidence.md#flow-caches) is revalidated, the ingress owner logs its confirmation, which frees
+   the bandwidth of the older paths. Their meters, and the rules that no other path shares, stay for a grace period of 1 s, for packets in flight.
+
+A resize on the same path changes only the meter. A release deletes the ingress rule first.
+
+What a switch must hold for a match is a pure function (`IngressState`), and one
+`Reconciler` writes the difference for every kind of rule, with one command in flight per match.
+
+Commands go in batches that end with one barrier. A command has succeeded if no error with its xid precedes the barrier reply.
+The limit on unanswered commands follows the measured rate of the switch, from 4 to 8,192, in four batches. It aims at a queue of 70 ms in the switch, and an answer within 250 ms.
+On a saturated switch, clients' writes and background moves take turns. Deletions of unused rules and meters wait for both, and get half of the commands once they are 3 s overdue.
+A refused command is retried after 100 ms, doubling to 3 s, with a quarter of the capacity that is left.

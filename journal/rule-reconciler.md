@@ -53,3 +53,25 @@ The cores were saturated, and runs of one build differ by more than the builds o
 An unused meter now waits for the cache before its grace period starts. It had waited for the longer of the two, which is not enough once a full table may cut the grace period short.
 
 A per-switch lag is in the log, so all owners agree on it, which was the cause of WRONG-57. A wait ends at the later of the lag at its start and the current one, so lowering the value shortens no wait that has begun.
+
+## As built at commit 9f978fd3
+
+### Fencing
+
+The epoch of a switch is the `generation_id` of its role request. For each connection and epoch, the
+owner takes these steps in order. Queued commands are dropped when either changes.
+
+| Step | Reason |
+|---|---|
+| 1. After connecting, confirm ownership with a linearizable read | A restarted switch has forgotten its generation, and would accept a deposed owner |
+| 2. Request MASTER, and send nothing until the reply | A new connection can write even if its request is refused |
+| 3. List the rules and meters, and meanwhile pass a read barrier on the reservations | No rule that an ingress relies on may be newer than the local state |
+| 4. Write only the difference | Valid rules are never touched, so traffic is not disturbed |
+
+Standbys request SLAVE with the generation that the switch reports, and ask for no port status. An owner never adopts a higher
+generation. If a switch holds one from an earlier cluster, `status` says so; restart that switch.
+
+The listing and step 4 are repeated when the switch reports that another writer deleted one of our rules, and when the
+meters, which are listed every 10 s, or the rules, listed every 2 minutes, differ from the expected ones. The periodic listing finds
+rules that another writer has modified or overwritten, which OpenFlow does not report. It is requested in pages of about 256 rules, as are foreign rules, and more than 1,024 meters
+are read singly, so that probes are answered meanwhile. The listing of step 3 is not paged, nor are foreign rules whose cookies are equal, or agree in the bits that are tried: the lowest unused one of each byte.

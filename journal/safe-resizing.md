@@ -71,7 +71,7 @@ reached the same three fixes by reasoning; the model shows that each is necessar
 
 ## Keeping the search exhaustive
 
-There are no message queues or clocks, and a log is a (term, length) pair; `docs/model.md` lists
+There are no message queues or clocks, and a log is a (term, length) pair; `model/strong_classes.pml` lists
 the abstractions. Three further reductions were made together, so their separate gains are unknown:
 tracking one read per visible write instead of starting a read at any step, electing with the last
 vote, and merging lease rounds that have their majority. They took the first bound below from 3.4
@@ -95,3 +95,73 @@ MAX_BOOTS=2`, after 30 million, and `START_RAISED=1 MAX_BOOTS=1 MAX_INDEX=3`, af
 
 All 23 searches of the test took 51 and 63 s in two runs on two cores of a busy machine,
 compilation included.
+
+## As built at commit 9f978fd3
+
+### Reads
+
+A read asks the R nearest replicas for their newest entry that may touch its key, and waits until each of
+those is visible locally or is overtaken by a visible entry of a higher term. Concurrent reads share a round.
+It also asks two spare replicas that are about as near, and uses the first R answers.
+If a replica is slow or has no lease, the round widens to all members and needs M answers.
+A confirmation is answered once it is committed, so a read that finds a reservation unconfirmed also needs M answers.
+
+An R below M needs a lease at the reader and at each responder. With an even N, that includes the initial size, such as
+(25, 24). A lease names W and the members that W is counted among. It is granted only to a controller that has the inventory changes from before its request.
+So replies and watches reveal the removal of a switch once it is visible in both classes, or else after one lease duration (`RemovalBarrier`).
+
+| Change | Rule |
+|---|---|
+| Raise W | Appended at once. Leases follow when the entry is visible and the leader has committed in its term. |
+| Lower W | Waits until every lease is returned or has expired, then goes to M; an intermediate W is a raise after that. A new leader first waits one lease duration. |
+| Unsafe size | Refused, with the violated inequality. |
+
+Leases assume that the monotonic clocks' rates differ by at most 10%. A step of a wall clock can only end a
+lease early.
+
+### Switches
+
+Each `NAIVE_` switch removes one rule. It must produce a counterexample at a bound where the
+complete rules pass.
+
+| `NAIVE_` | Mistake | Result |
+|---|---|---|
+| `COMMIT_QUORUM_JUMP` | One entry lowers the commit quorum, while others still elect with the old election quorum. | Lost write |
+| `LOWERING_BEFORE_LEASES_END` | W is lowered before readers have raised R. | Stale read |
+| `LEASE_BEFORE_RAISE_IS_VISIBLE` | R is lowered before old entries reach the new W. | Stale read |
+| `READER_KEEPS_OLD_R` | A small R is used without a valid lease. | Stale read |
+| `LEASE_BEFORE_OWN_TERM_COMMIT` | A leader grants before it commits in its own term. | Stale read |
+| `NEW_LEADER_LOWERS_AT_ONCE` | A new leader does not wait for its predecessors' leases. | Stale read |
+| `EARLIER_TERM_COPIES` | Copies of an earlier term's entry are counted (Raft's Figure 8). | Lost write |
+| `UNCONFIRMED_VOTE` | An unconfirmed vote counts as confirmed. | Two leaders |
+| `SUPERSEDED_REPLY` | An old incarnation's reply is kept, and lends its confirmed status to the new one's. | Lost write |
+| `VOTE_WITHOUT_INCARNATION` | `voted_for` names only the controller. | Two leaders |
+| `ACK_OF_ENTRY_BEFORE_BOOT` | An unconfirmed controller counts for an entry that precedes the one naming its incarnation. | Lost write |
+| `VOTE_AFTER_LATE_BOOT` | An unconfirmed vote counts although the controller booted during the election. | Two leaders |
+| `UNCONFIRMED_LEASE_ROUND` | Unconfirmed controllers count in the round before a grant. | Stale read |
+| `UNCONFIRMED_READ_REPLY` | An unconfirmed controller answers a read. | Stale read |
+| `NO_VOTE_FLOOR` | The membership record is ignored, so rolled-back members elect among the old membership. | Lost write |
+| `FLOOR_ONLY_AT_CANDIDATE` | Voters do not apply their floor to a candidate that lost its record. | Two leaders |
+| `FLOOR_WITHOUT_TERM` | A controller does not enter its floor's term, and follows a leader of the old membership. | Lost write |
+| `RECORD_WITHOUT_DISK_CHECK` | The runtime record confirms a boot whose disk holds less than the record. | Two leaders |
+| `RECORD_OF_UNCONFIRMED_BOOT` | The record of an unconfirmed boot confirms its successor. | Two leaders |
+| `VOTE_OF_REPLACED_PROCESS` | A candidate counts a process that its log has replaced. | Two leaders |
+| `REPLACED_PROCESS_CAMPAIGNS` | A process continues after its own log has replaced it. | Two leaders |
+| `ACK_OF_REPLACED_PROCESS` | A process counts for entries that follow its replacement. | Stale read |
+| `READ_REPLY_OF_REPLACED_PROCESS` | A reader keeps the reply of a process that another reply replaces. | Stale read |
+| `CONFIRMED_HALF` | Half of the members, if confirmed, and one other process are a quorum. | Lost write |
+| `READ_BELOW_MAJORITY` | A read without a lease uses N - M + 1 replies, which is below M for an even N. | Stale read |
+
+`FLOOR_WITHOUT_TERM` needs `RESIZING=0 MAX_BOOTS=2 N=4 OLD_SET=7 NEW_SET=8 RESTART_SET=6`. That bound is
+too large for the tests.
+
+A model that does nothing is safe too, so each `REACH_` switch must produce a witness. These show
+that progress is possible, not that it is certain.
+
+| `REACH_` | Witness |
+|---|---|
+| `LEASED_READ` | W is raised, a write becomes visible, and a leased read can return it. |
+| `WRITE_AFTER_LOWERING` | A run with a lease, an election, a lowering and a visible write after it. |
+| `WRITE_AFTER_RECOVERY` | A restarted controller is confirmed, and a write reaches W = N under a new leader. |
+| `LEADER_AFTER_CHANGE` | A new member leads while a majority of the old members is rolled back. |
+| `DUPLICATE_LEADS` | The second process of a member is confirmed and leads while the first still runs. |

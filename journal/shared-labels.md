@@ -30,3 +30,17 @@ A cycle does not bound the time until reuse: a label can be freed just ahead of 
 | Two bit sets for the whole network, rotated after 3 s of logged time (chosen) | A label rests on all switches, for 5 to 10 s. That is an estimated fifth of the labels at the peak rate |
 
 The leader logs the time only while more than 511 labels rest, so an idle cluster logs nothing. If a search finds no label in 4,096 steps, the path gets per-hop rules and converts later.
+
+## As built at commit 9f978fd3
+
+### Labels
+
+Segment labels and service labels have 524,269 values each. Every switch visits them cyclically, in an order of its own.
+
+| Invariant | Consequence |
+|---|---|
+| While fewer than half of the values of a kind are in use, no two rules of the network get the same one | A packet that a [swapped cable](distinct-labels.md#swapped-cables) brings to another switch is dropped. The reference load has 30,000 service labels, and 200,000 to 440,000 segment labels |
+| A freed label is not allocated, on any switch, for 3 s of logged time | That is the longest `flow_cache_lag_ms` |
+| A restore or `accept-disks` skips 65,536 to 196,607 labels on each switch | No label of the lost history returns, unless a switch allocated more than that since the backup |
+
+After a restore, a source that its owner cannot reach may still send the traffic of a lost reservation over shared rules. It goes to that reservation's egress port, and no bandwidth is booked for it.

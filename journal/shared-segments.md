@@ -51,3 +51,21 @@ The rest of that profile is flat and consists of cache misses: the index by link
 
 Not built: indexing a path only under its two first rules, and answering a query by link with a walk up the trees. That would replace 6.5 index entries by 2, for an estimated 1 us and 35 bytes per path,
 but makes a query cost the degree of each switch that it passes.
+
+## As built at commit 9f978fd3
+
+### Rule counts
+
+    java -Xmx4g -cp 'build/lib/*' benchmarks/SegmentSharing.java clos 0.8 51
+
+This counts rules in the real state machine, without a cluster, for 200,000 reservations on 30,000 switches. It then fails the switch that most paths cross.
+The floor is the p99 time that the switches need for those additions and the ingress changes, at 2,000 changes/s each.
+
+| Shape, Zipf exponent, seed | Paths moved | Rules, per hop | Shared | Additions, per hop | Shared | Floor in ms, per hop | Shared |
+|---|---|---|---|---|---|---|---|
+| Clos, 0.8, 51 | 21,851 | 1,504,243 | 434,904 | 141,367 | 9,652 | 5,214 | 839 |
+| Clos, 0.8, 55 | 19,007 | 1,498,841 | 434,207 | 124,295 | 8,186 | 5,878 | 717 |
+| Mesh, 0.8, 53 | 29,591 | 1,834,967 | 533,488 | 242,264 | 21,126 | 5,529 | 468 |
+| Rings, 0.8, 52 | 19,193 | 2,202,192 | 615,899 | 187,445 | 17,665 | 3,631 | 295 |
+| Clos, 0, 54 | 22,656 | 1,494,915 | 470,257 | 148,772 | 13,299 | 4,658 | 343 |
+| Rings, 0, 56 | 21,857 | 2,163,068 | 673,607 | 214,508 | 24,217 | 6,090 | 504 |

@@ -56,3 +56,20 @@ No build without the mechanism was run with these faults. Between the fault and 
 
 The baseline is a controller's own shortest round trip, so a host that is distant from its start is not degraded. A comparison within a region would find it, but a region's name promises no distance.
 A leader whose uplink is saturated looks slow, and so would its successor; the doubling hold time and the limit of a third bound that rotation.
+
+## As built at commit 9f978fd3
+
+### Slow hosts
+
+Each controller measures the round trips from its consensus thread to four neighbors. A neighbor is slow if the median of the last second exceeds the shortest one by 40 ms plus four times
+the median excess of the other neighbors; an unanswered probe counts with its age. A controller that most of its neighbors find slow for 0.5 s is **degraded**.
+
+| A degraded controller | |
+|---|---|
+| Loses | The leadership, its relay roles, its switches as in a drain, and its share of W. It is not ready, so load balancers and the Java client prefer others |
+| Keeps | Its vote and its log. It answers every request that still reaches it |
+| Shows as | `degraded_reason` and a problem in every controller's `status` |
+| Recovers | 10 s after it was last slow. Each relapse within 10 minutes doubles that, up to 320 s |
+
+Nobody is degraded while more than a third of the controllers would be, or the others would be no live majority. A longer route counts as normal after 10 to 20 minutes, and one that
+exists from a controller's start does so at once.

@@ -45,3 +45,18 @@ slf4j-simple writes on the calling thread, so a full pipe stopped whichever thre
 alternating runs on a shared machine, `status` over TLS took 348 ms at best and 392 ms at the median in release 0.1.0,
 and 347 and 410 ms in a build with Logback and other changes. `java.util.logging`, which gRPC uses, and the JVM's own
 warnings were two more synchronous writers.
+
+## As built at commit 9f978fd3
+
+### Stalled replicas
+
+A controller whose disk hangs still answers heartbeats, so the leader's `StallDetector` measures durable progress.
+A voter is **stalled** if it has not stored an entry 1 s after its commit, or 5 s after its creation. The leader names
+the stalled voters in every append.
+
+- The policy does not count a stalled voter, and lowers W. A lease is returned without a disk write.
+- A leader that is stalled while the others commit, or while a majority of working disks waits for its own, transfers its leadership. No transfer goes to a stalled voter.
+- A leader also transfers its leadership if it is [degraded](slow-hosts.md#slow-hosts), if its state thread has left entries unapplied for 1 s without progress, or its admission thread has not responded for 5 s.
+- A stalled controller is not ready, whether its disk or its network is the cause. It refuses writes, and loses its switches after 5 s.
+- The same applies to a follower that has not applied an entry 5 s after its commit, and to a controller whose state thread has hung for 5 s.
+- It also applies to a follower whose admission thread, which sends its proposals, has not responded for 1 s. It queues no further proposals for that thread.

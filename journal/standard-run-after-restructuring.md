@@ -1,6 +1,6 @@
 # The standard run after owned tables, probes and revalidation evidence
 
-Three alternating runs per build on 32 cores; medians, p50 / p99 in ms. [The manual](../docs/performance.md#the-standard-run) has the ranges of the second comparison.
+Three alternating runs per build on 32 cores; medians, p50 / p99 in ms. [The manual](figures-one-machine.md#the-standard-run) has the ranges of the second comparison.
 
 | | 0.3.0, seed 4101 | 52ad975: restructured, with the timer | 0.3.0, seed 4202 | 5143666: with evidence |
 |---|---|---|---|---|

@@ -58,3 +58,31 @@ The differences in time are within the noise.
 ## Under faults
 
 `StandbyFaultTest` mixes writes, edits, priorities, drains, cuts, switch failures and leader crashes on a crowded network, with table limits on the even seeds. 70 seeds passed.
+
+## As built at commit 9f978fd3
+
+### The life of a standby path
+
+A reservation with `protection: "STANDBY"` has a second path, which is booked and installed beforehand.
+
+```sh
+netquorum reserve voice --source a --destination c --bandwidth-mbps 100 --max-delay-us 20000 --protection standby
+netquorum edit voice --protection none
+netquorum list --unprotected
+```
+
+`path` is the one in use, at first the shorter, and `standby_path` the other, with `standby_delay_us`. The two share no link, transit switch or [risk group](../docs/topology-files.md#limits-and-risk-groups).
+Each meets the bandwidth, the delay bound and the exclusions, and `INSTALLED` needs both. Standby bandwidth is dedicated: no other reservation shares it.
+
+A reservation that loses one path stays up *unprotected*, with an empty `standby_path`. `status` and the metric `reservations_unprotected` count those.
+
+| Event | Result |
+|---|---|
+| A reserve, or an edit that turns protection on | Without a pair, `NO_PATH` or `NO_CAPACITY`, with the [figures](../docs/api.md) of a pair |
+| A resize, edit or reroute | Keeps a path if it can, and never gives up the standby path: it is refused instead. An unprotected reservation needs only one path |
+| The path fails | The standby path is *promoted*: one decision without a search, ahead of all restorations. If it has failed too, the reservation is restored like any other |
+| The standby path fails, or is missing | A new one is searched for in the background, within a second of a change of any link and otherwise every 10 s. It avoids flapping links. The path in use moves only if it blocks every second one |
+| A drain or removal | A path on it is promoted away from, and a standby path on it is replaced, or else given up |
+| A repair | Both paths return to clearly better routes within two minutes, if necessary by exchanging their roles |
+| The paths come to share a risk group | The standby path is replaced or given up within two minutes |
+| [Preemption](preemption.md#priorities) | A request preempts for both paths, but a later standby path for none. A victim gives up only the path that the winner needs |

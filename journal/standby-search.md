@@ -43,3 +43,17 @@ without it, the mean is 3.0 searches instead of 2.8 on rings and 2.5 instead of 
 no pair exists even if every link that the search did not test is free. So the leader accepts a refusal of a pair by the same rule as that of one path.
 
 Not explored: a network with risk groups that is built to make the search exponential. A request then ends at the timeout of long searches with `OVERLOADED`, not with a wrong refusal.
+
+## As built at commit 9f978fd3
+
+### The search
+
+The primary path is the shortest that has a disjoint partner, which need not be the shortest of all. `routing/PairSearch.java` is exact. Since the problem is NP-hard, a request
+whose search takes too long gets `OVERLOADED`, and a background search ends after 2,048 steps.
+
+| 30,000 switches, with risk groups | Clos | Rings | Mesh |
+|---|---|---|---|
+| CPU time in ms, mean / p99, with a bound of 60 ms | 0.09 / 0.29 | 0.19 / 0.75 | 0.61 / 2.2 |
+| With a bound of 1.1 times the shortest path | 0.09 / 0.34 | 0.23 / 1.3 | 0.74 / 3.2 |
+
+These are single runs of `PathSearchBenchmark SHAPE 1 pairs` on one thread, with about 2,000 queries each.

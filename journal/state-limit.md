@@ -52,3 +52,32 @@ rows, and interpolating between them gives 229 MiB for that option.
 
 The estimate per reservation is unchanged. It already allows for a second set of records while a snapshot is loaded, which a
 leader never does, and admission drops its copy when the leadership ends. The limit falls by 3% at 2 GiB and by 1% at 8 GiB.
+
+## As built at commit 9f978fd3
+
+### Size of the cluster state
+
+Every controller holds all reservations, and may have to own eight times its even share of the switches: all, with up to 8 members. The cluster limits its
+state to what the **smallest heap** among its members holds in that case, snapshots included. A member that is down
+counts with its last known heap until it is removed.
+
+| Smallest heap | Reservations of 5 hops, in a small network | With 30,000 switches and 120,000 links |
+|---|---|---|
+| 256 MiB | 12,000 | The inventory does not fit |
+| 2 GiB | 410,000 | 320,000 |
+| 8 GiB, the default on a host with 16 GiB | 2,000,000 | 1,900,000 |
+| 16 GiB, as in a local cluster | 4,200,000 | 4,100,000 |
+
+The state may use three quarters of the heap between 192 MiB and 31 GiB, after a sixteenth of it, at most 195 MiB, for the [memory of requests](request-memory.md#retries). A switch counts as 6 KiB and a link as 1 KiB,
+also after their removal. A reservation counts as 1,300 bytes, plus 280 per hop, 8 per character of its id and 400 for a
+`match`. With N members above 8, about 70% of these sizes count only by 8/N, so 24 heaps of 4 GiB hold 100,000 switches, 400,000 links and a million reservations. A `DOWN` one counts with its last path, and a released one until its ingress switch has confirmed the release. No inventory may exceed 1,000,000
+switches or 4,000,000 links.
+
+At the limit, a new reservation or an addition to the inventory gets `NO_CAPACITY`, with a message that names the limit
+and the controller. Releases continue, and so do resizes and restorations that need no longer path. Longer paths may fill a further eighth of
+that part of the heap. Beyond it, such a resize gets `NO_CAPACITY`, and a failed reservation is `DOWN` until its path fits. From 90% of the limit,
+rerouted reservations move to a path with fewer hops once that is the path of minimum delay.
+
+Data above the limit still opens, and keeps its paths. An owner whose rules exceed its heap programs its switches in turn, so changes take
+several seconds and `switches_reconciled_here` stays low. To raise the limit, restart the controllers one at a time with a larger heap, such as `NETQUORUM_JAVA_OPTIONS=-Xmx16g`. The metric
+`netquorum_reservation_limit` has the current limit, and `status` reports a problem from 90% of it.

@@ -94,3 +94,29 @@ lowers the rate of the busiest switch. That is a guess; it needs a run with spar
 
 `FakeSwitch.rules` and its siblings are views of the model. The first version rebuilt a map for each `get`, and `MonitoringTest` went from 32 to 108 s.
 The views now look keys up directly.
+
+## As built at commit 9f978fd3
+
+### The emulated switch
+
+The switch describes itself as Open vSwitch 3.5.0, and behaves like its kernel datapath, set up as in the [deployment guide](../docs/deployment.md). A plain switch refuses the Nicira actions, and has
+a flow cache only with `--extra-flows`. The tables, the cache and the cables are the module `switchmodel`, which the [simulators](../docs/testing.md#simulators) use too.
+
+| Area | Behavior |
+|---|---|
+| Connections | Two controllers of its region and one of the nearest other. If at most one is connected for 1 s, or all are silent for 2 s, it also tries the others in turn. It reconnects 1 s after a close. An idle connection is probed after 5 s and closed after 10 s |
+| Roles | As Open vSwitch: a lower generation is refused and an equal one accepted, a demoted master gets the role-status message, and a new connection may write. The set-async masks apply |
+| Matches | In 254 tables: `in_port`, `eth_type`, `ip_proto` and the MPLS label, traffic class and bottom of stack; with masks, Ethernet and IPv4 addresses, `vlan_vid` and `metadata` |
+| Instructions | Meter, apply-actions, write-metadata and goto-table. The actions push and pop up to three labels and one VLAN tag; set Ethernet addresses, the tag, the label's fields and the queue; and output to a port, `IN_PORT`, `LOCAL`, `CONTROLLER`, `NORMAL` or a group. The Nicira actions clear `in_port`, and save, clear and restore a tag. Anything else gets an OpenFlow error |
+| Groups | All, indirect and fast-failover, without chains. A select group takes its first bucket |
+| Packets | A packet-out crosses the cable after the link's delay, and runs through the far switch's tables, also in another process. Meters do not limit these packets. `LOCAL` and `NORMAL` discard them |
+| Flow cache | A change reaches active flows at the end of the first revalidation round that starts after it. A round takes 3 µs per rule and extra flow, and at least 5.5 ms. Meters change at once |
+| Timeouts | A rule expires only at the end of a round; without changes, one starts every 500 ms. An overwritten rule keeps its idle time. Traces do not reset it |
+| Meters | Up to 199,999, each with one drop band in kbit/s. The default burst is one second of the rate. Deleting a meter deletes its rules |
+| Ports | LOCAL, the link ports of the topology, and as access ports all other numbers from 1 to 64. Port numbers end at 65,279. A link port reports its capacity as its speed, and an access port that of the fastest link, at least 10,000 Mbit/s |
+| Port counters | Each rule with a meter offers the meter's rate, and the pipelines forward it by its labels. Rates advance every 200 ms, by one process at a time, and seconds later after many changes on a busy machine. Rules and access ports have no counters |
+| Rule limit | Optional, per switch, for rule, group and meter changes. Every request but an echo waits behind the delayed changes. A busy emulator answers later, but keeps the rate |
+| Switch failure | Connections close and the neighbors' ports go down. The switch returns without rules, meters, counters or generation |
+| Event logs | Port events, role changes, accepted commands and ingress rule changes; the last 1,048,576 of each per process. A reader learns how many it missed |
+
+[`emulator.proto`](../emulator/src/main/protobuf/emulator.proto) defines the control service.

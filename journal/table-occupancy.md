@@ -44,3 +44,39 @@ A probe that succeeds withdraws the limit. Raising it by steps would refuse feas
 
 **Cost.** If a faulty destination refuses a move within its declared limit, and the earlier path also loses a rule, the reservation is `COMMITTED` and delivers nothing until one of the two switches accepts.
 A full table at an upgrade refuses the static rules, and confirms no new path or move until entries are free.
+
+## As built at commit 9f978fd3
+
+### Table limits
+
+**Everything that the log implies for a switch fits that switch**, because admission books `max_rules` and `max_meters`. The owner keeps the rest within them:
+
+- An addition at the limit waits for the deletion of unused entries, which then skip their grace period.
+- [Early rules](early-installation.md#before-the-commit) use only the first three quarters of the limit.
+- A static rule that the switch refused as full is not retried while the log books more than the limit, so it takes no entry of a `DOWN` reservation's egress. The MPLS drop rule and gates are exempt.
+
+| A switch refuses an addition as full | Result |
+|---|---|
+| Without a declared limit | The number of entries that it holds is logged as its *learned limit*, and booked against |
+| Below its declared limit | The switch is faulty |
+
+While it refuses a rule that the log implies, the switch is [reported](../docs/incidents.md#problems-in-status), paths avoid it, and the rule is retried.
+Afterwards the owner tests it every 3 s (a large table up to every minute), with rules for the unused label 15 or with unused meters. The problem ends when the switch accepts one.
+A learned limit ends when it accepts one more than that limit.
+All [static entries](booked-entries.md#bookings) are booked against it, held or not, so up to 10 free entries can take no path. A `flow_cache_lag_ms` on the switch frees the 9 of the sentinels.
+A refused move whose earlier path is broken makes its reservation [`DOWN`](restoration-actions.md#reservation-rules) until that path's entries are free.
+
+### Lost rules
+
+After a listing, the missing rules are written in this order, and each group only after the switch has answered the previous one. A freed entry of a full table goes to the first group that lacks one.
+
+1. Static rules.
+2. The rules of confirmed paths, with the meters and narrower rules that they need.
+3. Those of reservations that were confirmed earlier and have no confirmed path. A drop rule holds the entry of such an ingress until its hops are confirmed.
+4. All others.
+
+A shared rule counts as confirmed after a takeover. A lost rule that the switch accepts again changes no reservation.
+
+If the switch refuses a rule, its owner has each confirmed path that uses it *renewed*, so that `INSTALLED` stays true: the reservation keeps its links, labels and bandwidth, and becomes `COMMITTED` at a new `revision`.
+It then leaves a refusing transit switch if a detour is free, and otherwise is `INSTALLED` again once the switch accepts the rule.
+That takes one commit after the refusal, or, if the path was confirmed only later, after the next retry.

@@ -41,3 +41,20 @@ and `verified_mtu`. With the token of a `PENDING` reply, each poll correctly ret
 
 The setup now also waits for `VERIFIED` and the largest MTU. The assertions, the timeouts and the controller are unchanged.
 The CI run did not record its token. Its exception, an interrupted synchronous read, is consistent with that loop and not with the wait after the cancellation.
+
+## As built at commit 9f978fd3
+
+### Watches
+
+`WatchTopology` (gRPC) suits the Java client, and scopes that are too large to read at each change. It sends the whole scope, then the links that differ from what it has sent.
+`incomplete` marks a message that could not hold all of them. A message without links renews the age
+every 200 ms. The controller sends nothing while the stream's HTTP/2 window is full: afterwards it sends the net change, and after
+60 s of that the watch ends with `OVERLOADED`. The window holds thousands of messages, which [age in the client](../docs/api.md#following-changes). A stale link ends the watch with `STALE_VIEW`; with `partial=true`
+it is sent with the state `STALE`. A message that exceeds the age bound while it is encoded ends either kind. To
+resume, watch any controller with the last token: the whole scope is sent again, and is no older. The first message of
+every watch has `reset`: discard the links of earlier messages, since some may have been removed meanwhile.
+
+A link that is removed from the inventory, or leaves the watched region, is sent with the state `REMOVED`. If the watched port, switch or region
+itself no longer exists, the watch then ends with `NOT_FOUND`.
+
+Changes are collected every 10 ms, plus 1 ms per 1,000 links in the scope. Watches read the local replica.

@@ -59,3 +59,23 @@ A pause of 100 to 200 ms in an owner or a relay makes a feed stale for a moment.
 | The same for watches | Tried. A waiting watch withholds other links' events and its heartbeats, and `TopologyWatchTest` failed |
 
 The wait turns a refusal into latency; it does not make the view fresher. With the scheduler problem unfixed it still left 37 refusals.
+
+## As built at commit 9f978fd3
+
+### Load
+
+Owners poll the OpenFlow port statistics of a switch only while someone reads it: 6 to 8 times a
+second, until 3 s after the last read. These requests replace the switch's echo requests, unless it refuses them,
+leaves one unanswered for 120 ms, or answered the last one after a later probe. A rate needs two readings, so a first read takes at least 100 ms
+longer. `load_mbps` is the mean between two readings, and the age starts when the later one
+was requested. They are the last two if the switch states its ports' `duration`, which gives the interval. Otherwise the earlier one is the latest of 16 for which
+the variation of the switch's response time is within 10% of the interval. Admission never uses it. An unreachable switch has no load: a wider read lists it in `stale_switches`, and a
+read of that switch alone fails.
+
+Open vSwitch updates the counters of tunnel and patch ports, which report no speed, only when it revalidates its flow cache. If a link uses such a port, the owner causes a revalidation
+by deleting a rule that does not exist, and reads the counters when it would confirm a rule change. The age starts at that deletion, the rate is a mean over 200 ms to 1 s, and a first read takes up to 800 ms.
+The rate of such a link is that of its receiving port, since the userspace datapath counts sent tunnel bytes twice, also in `transmitted_bytes`. If the far switch is unreachable, the link is omitted.
+A switch that takes about 300 ms to confirm a change, for a large flow cache or its `flow_cache_lag_ms`, therefore has a stale load. An owner that is no longer the master reports no load for that switch.
+
+A read makes up to three attempts to get readings of at most 380 ms. The topology names the owner to ask: if that of a switch is stale,
+an attempt without `partial` first waits as a topology read does, so these waits can add up to 4.5 s.

@@ -45,3 +45,22 @@ election, so the reader applies the age instead.
 
 The flag said that a reply had every acknowledged event. An event is readable before it is acknowledged, so two replies with the flag could still
 be in the wrong order. Making it mean an order needs a write-back round in each read, which a token achieves without a message. It was removed.
+
+## As built at commit 9f978fd3
+
+### Sessions
+
+Controllers learn of an event at different times, so two reads are ordered only if they belong to one session.
+
+| Client | How it keeps a session |
+|---|---|
+| Java | Automatically. `getTopology` is at least as new as earlier reads and as every message that the client's watches have delivered. A watch starts no earlier than the last read, but a later read can overtake a message in transit. |
+| HTTP with a cookie jar, such as a browser or `curl -b jar -c jar` | Automatically, by the cookies `netquorum_topology_session` and `netquorum_load_session`. A jar sends them only to the same host name. |
+| Any other, or HTTP with several host names | It sends the `session_token` of the previous reply. |
+
+A request with its own `session_token` is not part of the automatic session. A token of another cluster starts a new session.
+
+A session sees an outage once, although both ends of the link report it. If the session may have seen the link fail, a read or watch that would show
+the recovery waits until both ends have confirmed their ports since the failure. The wait ends about 250 ms after the failure, and at most
+about 500 ms after it, so only shorter outages cause it. It never causes a refusal. While many links flap that fast, a session that reads them
+all gets about four replies or watch messages per second. Reads of other links, reads without a token and path searches do not wait.

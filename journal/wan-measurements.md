@@ -1,6 +1,6 @@
 # Measurements on separate machines
 
-Every attempt, in order. [docs/performance-wan.md](../docs/performance-wan.md) has the method and the current
+Every attempt, in order. [figures-wan.md](figures-wan.md) has the method and the current
 figures. Ranges are over the 8 regions, each with its own `bench`. Latencies are in ms.
 
 ## 1. First run: 4 cores per controller (29703c3)

@@ -108,3 +108,25 @@ After pauses of 4 s, HTTP reads took 284 to 297 and CLI reads 1,047. The first r
 **Cost.** While a switch is polled, its topology age includes its time to answer a statistics request, up to 120 ms more than with an echo.
 
 **Left.** A first read takes over twice the roofline in a new process. A remote replica's wait still counts twice if the reader sends it nothing meanwhile, which costs an attempt.
+
+## As built at commit 9f978fd3
+
+### Scopes
+
+| Request | Covers | Fails with `STALE_VIEW` if |
+|---|---|---|
+| `switch` and `port` | One link | it is stale |
+| `switch` | The links of that switch | any is stale |
+| `region` | The links with an end in that region | any is stale at an end inside the region. A link whose *outside* end is stale is left out, and that switch is listed, so the majority side of a partition can read its own regions. |
+| none | All links | any is stale |
+
+Every scope also fails if no quorum has verified the inventory within 500 ms. With `partial=true`, stale parts are listed instead. A controller refuses all reads between its start
+and its first catch-up with the log, because its inventory may be incomplete. An unknown switch, port or region gets `NOT_FOUND`
+only after a quorum has verified the inventory, and `STALE_VIEW` if none does so within 500 ms. `NOT_FOUND` has a `session_token` too, in the HTTP body or in the
+gRPC trailer `netquorum-session-token`, so that a session does not see a removed link again.
+
+A topology read without `partial` waits while a switch of its scope is older than 400 ms and that switch's owner is alive, so a short
+pause causes no refusal. The limit rises to 475 ms during the wait, which lasts at most 1.5 s. Reads do not wait for a failed or
+partitioned owner, or for a switch outside the requested region. Watches never wait for a late switch. Reads and watches without `partial` also wait
+while the inventory is older than 400 ms, unless a verification has timed out.
+After the removal of a switch, all reads and watches wait until the write quorums of both the reservation and the ownership class have it, for at most 0.7 s. The next removal of a switch starts up to 150 ms after that.

@@ -51,3 +51,31 @@ The same local cluster, at a load average of about 100, completed 17,000 writes/
 
 `ProposalTracker` applies the rule that writes had (overtaken, or no progress) to confirmations, restorations, inventory chunks and ownership too. It
 does so per class, since the leader reorders classes. It polls its proposers, because a confirmation has no result that could be reported to it.
+
+## As built at commit 9f978fd3
+
+### Overload
+
+A controller starts writes as fast as the cluster completes them, and queues the rest. A burst or an election therefore delays
+writes instead of failing them. A queued call gets `OVERLOADED`, and has no effect, in these cases:
+
+| Case | When the call is refused |
+|---|---|
+| The queue has not been overloaded | After waiting 2 s |
+| The queue keeps refusing calls | After a wait that falls to 63 ms within 4 s. It is 2 s again after one second without a refusal |
+| The client has filled its share of the queue | At once |
+
+Reserves and resizes share one queue. Releases have their own and go first, and `GetReservation` has a third. Within a queue clients
+take turns, so only the busiest ones wait. Restoration goes before reserves and resizes, which keep at least a quarter of the turns.
+The leader queues the writes of all controllers by the same rules.
+
+The writes that a controller has started from one queue are limited to those that it completed in the last 500 ms, plus its share of 2,048, which is at least 128.
+While most writes take over 400 ms, that share is at most three times those completions, and at least an eighth of itself. Otherwise writes that a later one
+has overtaken do not count, up to six times the limit, and an idle controller starts six shares at once.
+A write counts until it is installed, even if its reply waited only for `COMMITTED`. One that changes nothing, such as a repeated `PUT`, does not count while an earlier one is being installed.
+No write counts while it waits for an
+unreachable switch or for a long search. After 250 ms, the resizes that wait only for the meters of one switch count as one, and so do its releases.
+Writes that wait for a switch that installs no rules do not count, but such reserves count against that switch. Once those of one connection reach that share of 2,048,
+its reserves that begin or end there get `OVERLOADED`; other clients share a quarter more. For a switch with a [backlog](../docs/incidents.md#problems-in-status), that limit is an eighth, and applies to the reserves that cross it too, which take no detour.
+
+After `OVERLOADED`, back off, and limit the share of calls that are retried, as the Java client does.

@@ -5,7 +5,7 @@
 On the reference cluster, the worst region's commit p50/p99 was 67/79 ms at 700 writes/s and 74/100 ms at 20,000, against a p99 target of 80. Installation took
 88/125 and 101/147 ms, and a planned transfer paused writes for 114 ms. The question was how much of that the protocol's own waits cause.
 
-A temporary patch gave the [whole-controller simulator](../docs/simulation.md) the reference round trips, and timestamped each write's proposal and append.
+A temporary patch gave the [whole-controller simulator](../docs/testing.md#simulators) the reference round trips, and timestamped each write's proposal and append.
 It ran 48 members with the leader in Denver, W = 25, syncs of 1 to 2 ms and 0.5 ms one way inside a region. Reserves arrived at random controllers, for 6 s at
 700 writes/s and for 0.8 s at 20,000. Each figure is one seed, in ms. Tasks take no time, so the figures contain no CPU time, queueing or collection pause.
 

@@ -1,7 +1,7 @@
 # The new write path with 48 controllers on one machine
 
 The redesign gave each controller two more threads and removed the adaptation to host load. The question was whether 48 controllers still start on 32 cores, and
-how they compare with release 0.1.0 (0f80cf2). They started in all four runs. **The comparison failed, and needs repeating.** [Performance](../docs/performance.md#comparison-with-release-010) has the commands.
+how they compare with release 0.1.0 (0f80cf2). They started in all four runs. **The comparison failed, and needs repeating.** [Performance](figures-one-machine.md#comparison-with-release-010) has the commands.
 
 ## Alternating runs
 
@@ -44,7 +44,7 @@ The target of 2 ms is missed in all three runs, as it was [on a loaded machine](
 
 ## The state machine
 
-These are from `StateScaling.java` at the reference size, with the three shapes at once. [The scaling table](../docs/performance-interfaces.md#ten-times-the-reservations-or-the-switches) uses run 2,
+These are from `StateScaling.java` at the reference size, with the three shapes at once. [The scaling table](figures-interfaces.md#ten-times-the-reservations-or-the-switches) uses run 2,
 the only one in which all three finished before the timeout.
 
 | Shape | Run | Search, µs | Apply, µs | Copy, ms | Index, s | Capture, ms | Write, s | Read, s |

@@ -1,1 +1,1 @@
-"""The steps of benchmarks/reference-cluster. docs/reference-benchmark.md describes them."""
+"""The steps of benchmarks/reference-cluster. docs/benchmarking.md describes them."""

@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the earlier fix.
 
-**Promise.** docs/view.md#how-it-works and journal/bugs/OUTAGE-5-partial-partition-stops-view.md: a peer supplies the feed, and only "the onset can still make a view stale for a moment". No reply is wrong.
+**Promise.** The manual of that time (now journal/view-relays.md#how-it-works) and journal/bugs/OUTAGE-5-partial-partition-stops-view.md: a peer supplies the feed, and only "the onset can still make a view stale for a moment". No reply is wrong.
 
 **Cause.** `FeedRepair` fetches only after a feed is 280 ms old and has stalled for 4 ticks, one request at a time. The next reply then takes another round trip, by which time the feed has passed 500 ms.
 

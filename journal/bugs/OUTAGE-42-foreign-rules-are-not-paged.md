@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of the earlier fix.
 
-**Promise.** V6, and docs/data-plane.md#fencing: listings have pages of about 256 rules, except for "foreign rules that share a cookie".
+**Promise.** V6, and the manual of that time (now journal/rule-reconciler.md#fencing): listings have pages of about 256 rules, except for "foreign rules that share a cookie".
 
 **Cause.** `RuleAudit.computeLargestPageSize` counts only our rules. With few of them there is one page, which holds all 10,000 foreign rules. Every change of their count repeats it.
 

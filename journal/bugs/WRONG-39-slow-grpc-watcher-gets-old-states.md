@@ -23,7 +23,7 @@ The bytes are the same, and cannot be changed or recalled, so no label within 50
 Only the client's clock can measure the wait.
 
 **Mitigation.** Each message has `watch_elapsed_ms`. The client's call precedes the controller's start, and the value is taken before `age_ms`, so
-`age_ms` plus the client's time since the call, minus `watch_elapsed_ms`, is an upper bound on the true age. No clocks are compared. docs/view.md has the recipe,
+`age_ms` plus the client's time since the call, minus `watch_elapsed_ms`, is an upper bound on the true age. No clocks are compared. docs/api.md has the recipe,
 and no longer says that nothing is queued for a slow client.
 
 **Remaining.** A client that trusts `age_ms` alone.

@@ -1,5 +1,7 @@
 # Interface timings, scaling and admission
 
+This is a record of builds before release 0.4.0, and "current" refers to the time of each measurement. [The manual](../docs/performance.md) has the figures of the release.
+
 All figures are from one virtual machine: 32 AMD EPYC cores, 125 GiB, Linux 6.18, JDK 25, fsync on.
 Clusters have 8 controllers and no WAN delay. The reference size is 30,000 switches, 120,000 links and 200,000
 reservations.
@@ -48,8 +50,8 @@ The build is commit a959244. The small network has 300 switches and 2,000 reserv
 | `--version` | | | 220 / 258 | | | 215 / 247 |
 
 The largest gap between interfaces is the CLI's start, of which 0.2 s is the JVM loading the client's libraries
-([cli-startup.md](../journal/cli-startup.md)). Nearly half of a gRPC listing is Python's decoding.
-Reading the reference topology file takes the CLI 1 to 1.6 s longer than in [release 0.1.0](../journal/cost-of-correctness.md#interfaces).
+([cli-startup.md](cli-startup.md)). Nearly half of a gRPC listing is Python's decoding.
+Reading the reference topology file takes the CLI 1 to 1.6 s longer than in [release 0.1.0](cost-of-correctness.md#interfaces).
 
 The script times tokens in a cluster from `local up --tls`. These figures are from the small network without reservations, on a build close to fd44f79 and a busy machine.
 
@@ -89,7 +91,7 @@ Endpoints are Zipf-distributed, and no link fills. Search and apply times are me
 the full size. Apply is thread CPU time, and it and the log size include the write's confirmation. Copy is the time to give a new leader its own state.
 Heap is what a full collection retains, the search index included. Snapshots go to memory. Each row is one run, with the three shapes running at once.
 The rows at the reference size are from commit 3835ab6, on an idle machine with a contended host, and the others had a load average of about 80 on 32 cores.
-A [repetition](../journal/write-path-on-one-machine.md#the-state-machine) nearly halved the Clos's search and apply times, so they cannot resolve differences under a factor of two.
+A [repetition](write-path-on-one-machine.md#the-state-machine) nearly halved the Clos's search and apply times, so they cannot resolve differences under a factor of two.
 
 | Shape | Switches | Reservations | Heap, MiB | Search, µs | Apply, µs | Log, bytes | Copy, ms | Index, s | Snapshot, MiB | Capture, ms | Write, s | Read, s |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
@@ -138,4 +140,4 @@ Any other order accepts some different ones, which the trace never releases, and
 The last column shows that effect without a cluster: it is sequential admission with each write moved to a random time between its recorded start and reply.
 
 To evaluate an overfull network, use an independent trace: run `bench trace` with an explicit `--bandwidth-mbps` on a copy of the topology with 100 times the
-capacities, and replay it on the original. [accepted-bandwidth.md](../journal/accepted-bandwidth.md) has the commands and every run.
+capacities, and replay it on the original. [accepted-bandwidth.md](accepted-bandwidth.md) has the commands and every run.

@@ -1,12 +1,14 @@
 # Performance over a WAN
 
+This is a record of builds before release 0.4.0, and "current" refers to the time of each measurement. [The manual](../docs/performance.md) has the figures of the release.
+
 ## The current build
 
     benchmarks/reference-cluster prepare hosts.json prepared --rule-limit 2000 [--switches 100000 --reservations 1000000]
 
 **One run each** at commit bf3bf994: 48 controllers, 32 emulator hosts and 8 load generators on virtual machines with 6 cores, with TLS and the round trips of 8 regions.
 In every phase some machine lost 1.3 to 3.8 cores to other tenants, which sets most tails. Cells are the p50 / p99 of the worst region in ms; the histories pass `check`.
-[The journal](../journal/where-the-time-goes.md) divides these times into stages, and [standby paths](standby.md) has the switchover.
+[The journal](where-the-time-goes.md) divides these times into stages, and [standby paths](../docs/protection.md#add-a-standby-path) has the switchover.
 
 | | 30,000 switches, 200,000 reservations | 100,000 switches, 1,000,000 reservations |
 |---|---|---|
@@ -21,18 +23,18 @@ In every phase some machine lost 1.3 to 3.8 cores to other tenants, which sets m
 
 ## Before 0.3.0
 
-The rest of this page predates 0.3.0, [whose fixes](../journal/cost-of-the-last-fixes.md) add about 430 ms to each time until `INSTALLED`, and change the behavior under overload.
+The rest of this page predates 0.3.0, [whose fixes](cost-of-the-last-fixes.md) add about 430 ms to each time until `INSTALLED`, and change the behavior under overload.
 
 At the reference size, 48 controllers on their own machines install 20,000 writes/s with a p99 of 146 ms in the worst region. They carried 80,000 writes/s for 10 s without a failed request.
 **They do not sustain 100,000 writes/s: after 14 s the goodput [falls by half](#overload).** The targets for write gaps are met; those for latency, throughput, overload, restoration and memory are missed.
 Latencies are higher [with 1,500-byte packets, and much higher on 4 cores](#smaller-packets-and-fewer-cores).
-[The journal](../journal/wan-measurements.md) has every run, including the flap storms, switch failovers and meshes that were measured only on earlier builds.
+[The journal](wan-measurements.md) has every run, including the flap storms, switch failovers and meshes that were measured only on earlier builds.
 
 ## Method
 
 | | |
 |---|---|
-| Run | **One run** of [`benchmarks/reference-cluster`](reference-benchmark.md) with its default phases and `--seed 134`, at commit c9291bd, with the default settings, TLS and fsync |
+| Run | **One run** of [`benchmarks/reference-cluster`](../docs/benchmarking.md#on-separate-hosts) with its default phases and `--seed 134`, at commit c9291bd, with the default settings, TLS and fsync |
 | Controllers | 48 virtual machines with 8 AMD EPYC cores and 32 GiB. The leader was in Denver |
 | Network | 8 regions with round trips of 15 to 67 ms, no loss, and **packets of up to 60,000 bytes**. Traffic passes through user-space tunnels, which use the machines' cores. A round trip inside a region takes at least 2 ms |
 | Switches | A Clos of 30,000 with 120,000 links and 200,000 reservations, in 64 emulators on 16 further machines |
@@ -84,7 +86,7 @@ The phases ran in this order. Latencies are the p50 / p99 of successful writes i
 2. The p99 of one load generator's schedule lag was 1.5 s.
 3. The cluster was still recovering from the overload, so these rows do not show what a transfer costs in latency.
 
-The longest write gap of the partition was 833 ms. The cut-off controllers answered 398 writes, and acknowledged or definitely refused none. [The guarantees](guarantees.md) list the other fault tests.
+The longest write gap of the partition was 833 ms. The cut-off controllers answered 398 writes, and acknowledged or definitely refused none. [The guarantees](../docs/guarantees.md) list the other fault tests.
 
 ### Smaller packets and fewer cores
 

@@ -1,11 +1,13 @@
 # The adaptive-quorums benchmark
 
+This is a record of builds before release 0.4.0, and "current" refers to the time of each measurement. [The manual](../docs/performance.md) has the figures of the release.
+
     bin/netquorum local up --directory cluster --topology network.json --controllers 48 --wan wan.json
     benchmarks/adaptive-quorums --directory cluster --output results
 
-The script compares [the policy](quorums.md#the-policy) with two pinned settings. It prints one `PASS` or `FAIL` line per
+The script compares [the policy](../docs/architecture.md#quorums) with two pinned settings. It prints one `PASS` or `FAIL` line per
 condition, phase and class, draws `results/adaptive-quorums.png` with matplotlib, and exits with 1 if a condition failed.
-Options that it does not know go to [`bench`](benchmarking.md).
+Options that it does not know go to [`bench`](../docs/benchmarking.md).
 
 ## Results
 
@@ -13,7 +15,7 @@ Options that it does not know go to [`bench`](benchmarking.md).
 
 ![Quorums, latency and age through five phases](images/adaptive-quorums.png)
 
-All 69 conditions passed in one run of commit 41b86c9 with `--rate 1000 --skip-audit`. It had 48 controllers on [one machine](performance.md), and 6,000 switches
+All 69 conditions passed in one run of commit 41b86c9 with `--rate 1000 --skip-audit`. It had 48 controllers on [one machine](figures-one-machine.md), and 6,000 switches
 (`topology generate --switches 6000 --seed 5`), so that the machine has CPU to spare. Simulated round trips were 15 to 67 ms between regions and 1 ms inside one. Clients had no delay.
 The spikes in the plot's quorums during the recovery are samples from controllers that have just restarted.
 
@@ -34,7 +36,7 @@ The spikes in the plot's quorums during the recovery are samples from controller
 
 The speed-up has little margin, since any fixed delay at the client counts in both latencies. It was 9.6x when `bench` started its requests 0.2 ms later.
 It was 6.0x at commit ca11099 on separate machines, whose round trips inside a region took 2 to 5 ms, for clients too.
-[The journal](../journal/policy-stability.md) has those runs.
+[The journal](policy-stability.md) has those runs.
 
 ## Runs
 
