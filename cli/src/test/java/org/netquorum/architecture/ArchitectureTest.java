@@ -25,8 +25,14 @@ class ArchitectureTest {
   }
 
   @Test
-  void packagesHaveNoCycles() {
+  void componentsHaveNoCycles() {
     slices().matching("org.netquorum.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Treats each subpackage, and its parent, as a package of its own. */
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("org.netquorum.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

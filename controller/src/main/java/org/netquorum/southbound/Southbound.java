@@ -34,17 +34,19 @@ import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.discovery.LinkDiscovery;
+import org.netquorum.southbound.feed.EarlyRuleFeed;
+import org.netquorum.southbound.feed.LostRuleReporter;
+import org.netquorum.southbound.feed.RuleFeed;
+import org.netquorum.southbound.feed.SwitchSelection;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.probe.LinkProbes;
-import org.netquorum.southbound.rules.EarlyRuleFeed;
-import org.netquorum.southbound.rules.LostRuleReporter;
-import org.netquorum.southbound.rules.RuleFeed;
-import org.netquorum.southbound.rules.SurplusRuleLimiter;
-import org.netquorum.southbound.rules.SwitchSelection;
+import org.netquorum.southbound.rules.RuleContext;
 import org.netquorum.southbound.rules.SwitchoverIndex;
 import org.netquorum.southbound.session.DuplicateDetector;
 import org.netquorum.southbound.session.FencingReads;
+import org.netquorum.southbound.session.OrphanRuleLimiter;
 import org.netquorum.southbound.session.OwnedSwitches;
+import org.netquorum.southbound.session.SessionContext;
 import org.netquorum.southbound.session.SessionRegistry;
 import org.netquorum.southbound.wire.MoveRequest;
 import org.netquorum.southbound.wire.UsageRequest;
@@ -98,19 +100,16 @@ public final class Southbound {
                 switchScheduler.execute(() -> batches.execute(batch, /* isForeground= */ true)));
     hopExchange = new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId(), health);
     linkProbes = new LinkProbes(switchScheduler, reservations::getInventory, observer);
-    SwitchContext context =
-        new SwitchContext(
+    RuleContext ruleContext =
+        new RuleContext(
             switchScheduler,
             new TimeSlicedExecutor(switchScheduler),
             reservations::getInventory,
             owners::getFirstMeterId,
             owners::getLowestMeterId,
             meterBurst,
-            handoffTable,
-            new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             new HopConfirmationTracker(switchScheduler, hopExchange, owners),
             hopExchange,
-            flowCacheLag,
             (slot, role, revision) ->
                 toStateThread.execute(
                     () -> installListener.onIngressConfirmed(slot, role, revision)),
@@ -121,18 +120,25 @@ public final class Southbound {
                     () -> tableLimitListener.onTableLimitLearned(switchIndex, kind, limit)),
             (slot, pathRevision) ->
                 toStateThread.execute(() -> missingRuleListener.onRuleMissing(slot, pathRevision)),
-            new LostRuleReporter(logScheduler, toStateThread, reservations, missingRuleListener),
-            reservations::awaitsLostLabels,
-            (switchIndex, labels) ->
-                toStateThread.execute(
-                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
+            new LostRuleReporter(logScheduler, toStateThread, reservations, missingRuleListener)
+                ::addRule,
             report -> toStateThread.execute(() -> gateListener.onGateReported(report)),
             observer,
             new SwitchoverIndex(
                 switchScheduler,
-                GatedLinkStates.forExistingPaths(linkStates, reservations::getGates)),
+                GatedLinkStates.forExistingPaths(linkStates, reservations::getGates)));
+    SessionContext context =
+        new SessionContext(
+            ruleContext,
+            handoffTable,
+            new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
+            flowCacheLag,
+            reservations::awaitsLostLabels,
+            (switchIndex, labels) ->
+                toStateThread.execute(
+                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
-            new SurplusRuleLimiter(ruleBudget::getMaxSurplusRuleCount),
+            new OrphanRuleLimiter(ruleBudget::getMaxSurplusRuleCount),
             linkProbes);
     ownedSwitches = new OwnedSwitches(context, publishedConditions);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);

@@ -66,7 +66,7 @@ class SeededBugTest {
             ~ if (awaited.missingCount == 0) ~ if (true)
           InstalledDelivery ~ SLOW_SWITCH ~ write the ingress rule first ~ southbound/confirmation/HopConfirmationTracker \
             ~ if (awaited.missingCount == 0) ~ if (true)
-          InstalledDelivery ~ LINK_FAILURE ~ delete a shared rule with the path that allocated it ~ southbound/rules/HopRuleFeed \
+          InstalledDelivery ~ LINK_FAILURE ~ delete a shared rule with the path that allocated it ~ southbound/feed/HopRuleFeed \
             ~ !before.hasSegments(path) ~ true
           InstalledDelivery ~ SLOW_SWITCH ~ wait for no rule of the egress ~ southbound/confirmation/HopConfirmationTracker \
             ~ .source(), decision, rules) ~ .source(), decision, rules.stream().filter(rule -> !rule.isShared() || rule.switchIndex() != record.demand().destination()).toList())

@@ -47,13 +47,13 @@ class SegmentMutationTest {
           write an early rule over a label in use ~ rules/RuleTable \
           ~ && !hops.containsKey(key) ~ && true \
           ~ SharedSegmentTest ~ confirmationOfAnEarlierRuleWithTheSameLabelDoesNotCount ~ took a label in use
-          remove an early rule before its sequence number is applied ~ rules/EarlyRuleFeed \
+          remove an early rule before its sequence number is applied ~ feed/EarlyRuleFeed \
           ~ .revision() <= sequence ~ .revision() <= sequence + 1 \
           ~ rules.EarlyRuleTest ~ ruleOutlivesItsLogIndexUntilItsSequenceNumberIsApplied ~ but was
           wait again after a logged confirmation ~ confirmation/HopConfirmationTracker \
           ~ if (!awaitsConfirmation(leg)) ~ if (false) \
           ~ SharedSegmentTest ~ loggedConfirmationLetsARestartedIngressWriteItsRuleWithoutMessages ~ Convergence
-          delete a shared rule with the path that allocated it ~ rules/HopRuleFeed \
+          delete a shared rule with the path that allocated it ~ feed/HopRuleFeed \
           ~ !before.hasSegments(path) ~ true \
           ~ SharedSegmentTest ~ ruleIsDeletedOneGracePeriodAfterItsLastPath ~ NoValidRuleRemoved
           raise the meter of a retiring path ~ rules/IngressState \

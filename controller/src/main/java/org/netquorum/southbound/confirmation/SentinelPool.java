@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.SentinelBudget;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.channel.LivenessMonitor;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
@@ -17,8 +19,6 @@ import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage.RuleRemoved;
-import org.netquorum.southbound.session.SwitchMonitor;
-import org.netquorum.southbound.session.SwitchSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,8 +89,8 @@ public final class SentinelPool implements RevalidationSignals {
   private record Batch(int barrierXid, long sentNanos, List<Addition> additions) {}
 
   private final Scheduler scheduler;
-  private final SwitchSession session;
-  private final SwitchMonitor monitor;
+  private final SwitchChannel channel;
+  private final LivenessMonitor monitor;
   private final Pipeline pipeline;
   private final Entries entries;
   private final SentinelPacer pacer = new SentinelPacer();
@@ -117,15 +117,15 @@ public final class SentinelPool implements RevalidationSignals {
   /** {@code epoch} separates the cookies of this pool from those of other owners. */
   public SentinelPool(
       Scheduler scheduler,
-      SwitchSession session,
-      SwitchMonitor monitor,
+      SwitchChannel channel,
+      LivenessMonitor monitor,
       long epoch,
       Entries entries) {
     this.monitor = monitor;
     this.scheduler = scheduler;
-    this.session = session;
+    this.channel = channel;
     this.entries = entries;
-    pipeline = session.getPipeline();
+    pipeline = channel.getPipeline();
     pauseEndNanos = scheduler.getNanos();
     lastRevision = HashCommon.murmurHash3(HashCommon.murmurHash3(epoch) + pauseEndNanos) >>> 17;
   }
@@ -183,7 +183,7 @@ public final class SentinelPool implements RevalidationSignals {
     while (sentinels.size() > maxCount && !sentinels.getLast().isChanging) {
       Sentinel surplus = sentinels.removeLast();
       if (surplus.isHeld) {
-        session.send(new DeleteRule(createRule(surplus).getKey()));
+        channel.send(new DeleteRule(createRule(surplus).getKey()));
         hasDeletion = true;
       }
     }
@@ -224,13 +224,13 @@ public final class SentinelPool implements RevalidationSignals {
     settledBudget = -1;
     sentinel.revision = ++lastRevision;
     sentinel.isChanging = true;
-    int xid = session.send(new AddRule(createRule(sentinel)));
+    int xid = channel.send(new AddRule(createRule(sentinel)));
     openBatch.add(new Addition(xid, sentinel, sentinel.revision));
   }
 
   private void endBatch() {
     long nowNanos = scheduler.getNanos();
-    batches.add(new Batch(session.sendNow(Request.BARRIER), nowNanos, openBatch));
+    batches.add(new Batch(channel.sendNow(Request.BARRIER), nowNanos, openBatch));
     monitor.onBarrierSent(nowNanos);
     openBatch = new ArrayList<>(0);
   }
@@ -270,8 +270,8 @@ public final class SentinelPool implements RevalidationSignals {
     loopEndSentinel.listener = listener;
     sendAddition(loopEndSentinel);
     loopEndStartListener = startListener;
-    loopEndBarrierXid = session.send(Request.BARRIER);
-    session.send(new DeleteRule(createRule(loopEndSentinel).getKey()));
+    loopEndBarrierXid = channel.send(Request.BARRIER);
+    channel.send(new DeleteRule(createRule(loopEndSentinel).getKey()));
     sendPoolChanges();
     endBatch();
     return true;
@@ -307,7 +307,7 @@ public final class SentinelPool implements RevalidationSignals {
     sendAddition(oldest);
     if (hasReadyMajority() && sentinels.size() >= computeTargetCount()) {
       // The report answers this request. A barrier follows only with the next batch or probe.
-      session.flush();
+      channel.flush();
     } else {
       updateSentinels();
     }
@@ -364,7 +364,7 @@ public final class SentinelPool implements RevalidationSignals {
       LOG.warn(
           "The switch at {} reports no end of a revalidation, so its rule changes stay unconfirmed."
               + " If it is not a plain Open vSwitch, set flow_cache_lag_ms on its node",
-          session.getRemoteAddress());
+          channel.getRemoteAddress());
     }
     completeRequest(sentinel, /* isObserved= */ false);
   }

@@ -26,7 +26,7 @@ import org.netquorum.southbound.openflow.RuleRelocation;
  *
  * @param obstacles one sentence per rule whose behavior the move cannot preserve
  */
-record MovePlan(
+public record MovePlan(
     List<FlowRule> copies,
     List<FlowRule> entryRules,
     List<FlowRule> originals,
@@ -34,7 +34,8 @@ record MovePlan(
   /** Bounds the time for which planning holds the switch thread. */
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
 
-  static MovePlan create(Pipeline pipeline, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+  public static MovePlan create(
+      Pipeline pipeline, List<FlowRule> listedRules, IntPredicate isLinkPort) {
     ForeignRules foreign = new ForeignRules(pipeline, listedRules);
     List<FlowRule> originals =
         foreign.listMisplacedRules().stream()
@@ -98,12 +99,12 @@ record MovePlan(
   }
 
   /** Returns {@code listedRules} with the additions. */
-  List<FlowRule> applyAdditions(List<FlowRule> listedRules) {
+  public List<FlowRule> applyAdditions(List<FlowRule> listedRules) {
     return Stream.of(listedRules, copies, entryRules).flatMap(List::stream).toList();
   }
 
   /** Returns {@code listedRules} with the additions and the deletions. */
-  List<FlowRule> applyMove(List<FlowRule> listedRules) {
+  public List<FlowRule> applyMove(List<FlowRule> listedRules) {
     Set<FlowRule> deleted = new HashSet<>(originals);
     return applyAdditions(listedRules).stream().filter(rule -> !deleted.contains(rule)).toList();
   }

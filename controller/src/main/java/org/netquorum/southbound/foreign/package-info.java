@@ -1,4 +1,7 @@
-/** Finds the rules of other writers in netquorum's tables, and moves them to the handoff table. */
+/**
+ * Classifies the rules of other writers in netquorum's tables, and plans their move to the handoff
+ * table.
+ */
 @NullMarked
 package org.netquorum.southbound.foreign;
 

@@ -2,8 +2,6 @@ package org.netquorum.southbound.rules;
 
 import static org.netquorum.model.SwitchCondition.COMMAND_BACKLOG;
 
-import org.netquorum.southbound.session.OwnedSwitch;
-
 /**
  * Raises {@code COMMAND_BACKLOG} once an entry has waited a whole period for a switch that makes
  * progress, and the queue needs more than another period. The condition ends with the queue.
@@ -14,12 +12,12 @@ final class BacklogDetector {
   /** A shorter queue takes little of the writes' windows, and may be due to a busy controller. */
   private static final int MIN_QUEUED_COUNT = 64;
 
-  private final OwnedSwitch owned;
+  private final SwitchState owned;
   private int periodTicks;
   private int initialQueuedCount;
   private int dequeuedCount;
 
-  BacklogDetector(OwnedSwitch owned) {
+  BacklogDetector(SwitchState owned) {
     this.owned = owned;
   }
 

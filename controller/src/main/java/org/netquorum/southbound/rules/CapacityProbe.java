@@ -8,7 +8,6 @@ import org.netquorum.model.TableKind;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.rules.DesiredState.MeterRate;
-import org.netquorum.southbound.session.OwnedSwitch;
 
 /**
  * Tests whether a switch accepts further rules or meters. It adds some that no packet uses, behind
@@ -61,7 +60,7 @@ final class CapacityProbe {
 
   /** Starts the test. {@code listener} gets the number of entries that the switch accepted. */
   CapacityProbe(
-      OwnedSwitch owned, Reconciler reconciler, TableKind kind, int count, IntConsumer listener) {
+      SwitchState owned, Reconciler reconciler, TableKind kind, int count, IntConsumer listener) {
     this.reconciler = reconciler;
     this.listener = listener;
     RuleTable table = owned.getRules();

@@ -6,11 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.channel.LivenessMonitor;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
-import org.netquorum.southbound.session.OwnedSwitch;
-import org.netquorum.southbound.session.SwitchMonitor;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Sends the commands of one reconciled session in batches that each end with a barrier.
@@ -60,9 +59,9 @@ public final class CommandWriter {
   record Batch(int barrierXid, long sentNanos, List<SentCommand> commands, boolean hadBacklog) {}
 
   private final Scheduler scheduler;
-  private final OwnedSwitch owned;
-  private final SwitchSession session;
-  private final SwitchMonitor monitor;
+  private final SwitchState owned;
+  private final SwitchChannel channel;
+  private final LivenessMonitor monitor;
   private final Runnable rereadTables;
   private final MeterInspector inspector;
   private final CommandWindow window = new CommandWindow();
@@ -81,16 +80,16 @@ public final class CommandWriter {
 
   public CommandWriter(
       Scheduler scheduler,
-      OwnedSwitch owned,
-      SwitchSession session,
-      SwitchMonitor monitor,
+      SwitchState owned,
+      SwitchChannel channel,
+      LivenessMonitor monitor,
       Runnable rereadTables) {
     this.scheduler = scheduler;
     this.owned = owned;
-    this.session = session;
+    this.channel = channel;
     this.monitor = monitor;
     this.rereadTables = rereadTables;
-    inspector = new MeterInspector(session);
+    inspector = new MeterInspector(channel);
   }
 
   /** Returns the number of unanswered commands, including those of the open batch. */
@@ -126,14 +125,14 @@ public final class CommandWriter {
 
   private void addToBatch(SentCommand sent) {
     ControllerMessage.Command command = sent.change.command();
-    sent.xid = sent.isInspection ? inspector.startInspection(command) : session.send(command);
+    sent.xid = sent.isInspection ? inspector.startInspection(command) : channel.send(command);
     openBatch.add(sent);
     inFlightCount++;
   }
 
   /** Runs {@code task} once the commands of the inspections in flight have been sent. */
   void runAfterInspections(Runnable task) {
-    session.sendRequest(ControllerMessage.Request.BARRIER, _ -> scheduler.execute(task));
+    channel.sendRequest(ControllerMessage.Request.BARRIER, _ -> scheduler.execute(task));
   }
 
   public void onMeterRuleCount(int xid, long ruleCount) {
@@ -156,12 +155,12 @@ public final class CommandWriter {
 
   void endBatch(boolean hasBacklog) {
     long nowNanos = scheduler.getNanos();
-    int xid = session.send(ControllerMessage.Request.BARRIER);
+    int xid = channel.send(ControllerMessage.Request.BARRIER);
     if (needsRevalidation) {
       needsRevalidation = false;
       owned.getRules().prepareRevalidation();
     }
-    session.flush();
+    channel.flush();
     batches.add(new Batch(xid, nowNanos, openBatch, hasBacklog));
     openBatch = new ArrayList<>();
     monitor.onBarrierSent(nowNanos);
@@ -176,13 +175,12 @@ public final class CommandWriter {
     }
     unansweredTicks += elapsedTicks;
     if (unansweredTicks
-        < BARRIER_TIMEOUT_TICKS
-            + SwitchMonitor.getExtensionTicks(batches.element().commands().size())) {
+        < BARRIER_TIMEOUT_TICKS + monitor.getExtensionTicks(batches.element().commands().size())) {
       return;
     }
     unansweredTicks = 0;
     if (++timeoutCount == MAX_TIMEOUT_COUNT) {
-      session.close("the switch does not answer barrier requests");
+      channel.close("the switch does not answer barrier requests");
       return;
     }
     if (timeoutCount > 1) {
@@ -194,7 +192,7 @@ public final class CommandWriter {
   public void onError(int xid, ErrorReply error) {
     for (Batch batch : batches) {
       if (batch.barrierXid() == xid) {
-        session.close("the switch refused a barrier with " + error);
+        channel.close("the switch refused a barrier with " + error);
         return;
       }
       for (SentCommand sent : batch.commands()) {

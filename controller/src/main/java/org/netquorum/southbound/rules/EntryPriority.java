@@ -27,7 +27,7 @@ public enum EntryPriority {
         current != null && current.revision() == path.revision());
   }
 
-  static EntryPriority of(EncodedRecord record, int path) {
+  public static EntryPriority of(EncodedRecord record, int path) {
     LegRole role = record.getPathRole(path);
     return of(
         record.getPathRevision(path),

@@ -2,12 +2,10 @@ package org.netquorum.southbound.rules;
 
 import java.util.List;
 import org.netquorum.model.SwitchCondition;
-import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.foreign.ForeignRuleReport;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.session.OwnedSwitch;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Reports the rules of other writers that use netquorum's tables or meters. OpenFlow 1.3 does not
@@ -17,9 +15,9 @@ import org.netquorum.southbound.session.SwitchSession;
 public final class ForeignRuleAudit {
   private static final int PERIOD_TICKS = 250;
 
-  private final SwitchContext context;
-  private final OwnedSwitch owned;
-  private final SwitchSession session;
+  private final RuleContext context;
+  private final SwitchState owned;
+  private final SwitchChannel channel;
   private ForeignRuleReport report = ForeignRuleReport.EMPTY;
 
   /** The meters of our range that foreign rules used when the table was attached. */
@@ -37,10 +35,10 @@ public final class ForeignRuleAudit {
   /** The reply to {@code totalCountXid}, or -1 before it. */
   private long totalCount;
 
-  public ForeignRuleAudit(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+  public ForeignRuleAudit(RuleContext context, SwitchState owned, SwitchChannel channel) {
     this.context = context;
     this.owned = owned;
-    this.session = session;
+    this.channel = channel;
     remainingTicks = PERIOD_TICKS - owned.getIndex() % PERIOD_TICKS;
   }
 
@@ -61,7 +59,7 @@ public final class ForeignRuleAudit {
     foreignCount = listedCount;
     report =
         ForeignRuleReport.create(
-            session.getPipeline(), listedRules, owned.getRules().getMeters()::isAllocatable);
+            channel.getPipeline(), listedRules, owned.getRules().getMeters()::isAllocatable);
     context.observer().onOverridingRulesListed(owned.getIndex(), report.overridingRules());
     updateCondition();
   }
@@ -90,8 +88,8 @@ public final class ForeignRuleAudit {
     remainingTicks = PERIOD_TICKS;
     updateCondition(); // The port of an MPLS entry rule may have become a link.
     totalCount = -1;
-    totalCountXid = session.send(Request.RULE_COUNT);
-    ownCountXid = session.sendNow(Request.OWN_RULE_COUNT);
+    totalCountXid = channel.send(Request.RULE_COUNT);
+    ownCountXid = channel.sendNow(Request.OWN_RULE_COUNT);
   }
 
   /** Returns whether a number of rules differs from that of the last listing and our commands. */

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Gate;
 import org.netquorum.model.GateListener.Report;
-import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
 import org.netquorum.southbound.rules.TableEntry.Stage;
@@ -126,7 +125,7 @@ final class GateTracker {
         awaitedReports.stream().filter(report -> isReached(report, hasStoppedOutput)).toList();
     awaitedReports.removeAll(reports);
     sentReports.addAll(reports);
-    SwitchContext context = table.getContext();
+    RuleContext context = table.getContext();
     if (!reports.isEmpty()) {
       table.runWhenRevalidated(() -> reports.forEach(context.gateListener()::onGateReported));
     }

@@ -204,7 +204,7 @@ final class HopEntry extends RuleEntry {
   @Override
   void onRefused(TableChange change, boolean isFinal) {
     if (isFinal && committed != null && priority == EntryPriority.CONFIRMED && isLost(committed)) {
-      table.getContext().lostRules().addRule(committed.getId());
+      table.getContext().lostRuleListener().accept(committed.getId());
     }
   }
 

@@ -19,7 +19,7 @@ public record HopRule(LabelRule rule, long cookieRevision) {
   /** The input port in the key of a shared rule. */
   static final int ANY_PORT = 0;
 
-  static HopRule ofShared(LabelRule rule) {
+  public static HopRule ofShared(LabelRule rule) {
     return new HopRule(rule, rule.revision());
   }
 

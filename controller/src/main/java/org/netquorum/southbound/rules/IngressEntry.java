@@ -10,7 +10,6 @@ import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.PathStage;
-import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
@@ -301,7 +300,7 @@ final class IngressEntry extends RuleEntry {
   }
 
   private IngressState collectState() {
-    SwitchContext context = getContext();
+    RuleContext context = getContext();
     ReservationRecord record = IngressState.findUnreleased(records);
     return new IngressState(
         table.getPipeline(),
@@ -381,7 +380,7 @@ final class IngressEntry extends RuleEntry {
       pacer.cancelChange();
       return false;
     }
-    SwitchContext context = getContext();
+    RuleContext context = getContext();
     long delayNanos =
         pacer.requestChange(
             context.scheduler().getNanos(),
@@ -510,7 +509,7 @@ final class IngressEntry extends RuleEntry {
     table.getOverlapGuard().update(this, previous);
   }
 
-  private SwitchContext getContext() {
+  private RuleContext getContext() {
     return table.getContext();
   }
 }

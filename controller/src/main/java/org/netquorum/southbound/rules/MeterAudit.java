@@ -1,9 +1,9 @@
 package org.netquorum.southbound.rules;
 
 import java.util.Arrays;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.SwitchMessage;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Periodically compares the meters of a switch with the known ones. Deleting a meter also deletes
@@ -21,7 +21,7 @@ public final class MeterAudit {
    */
   private static final int MAX_LISTED_COUNT = 1024;
 
-  private final SwitchSession session;
+  private final SwitchChannel channel;
   private final MeterTable known;
   private int remainingTicks;
   private int requestXid;
@@ -29,8 +29,8 @@ public final class MeterAudit {
   private int[] singleIds = new int[0];
   private int requestedCount;
 
-  public MeterAudit(SwitchSession session, MeterTable known, int switchIndex) {
-    this.session = session;
+  public MeterAudit(SwitchChannel channel, MeterTable known, int switchIndex) {
+    this.channel = channel;
     this.known = known;
     remainingTicks = PERIOD_TICKS / 2 + switchIndex % PERIOD_TICKS;
   }
@@ -41,9 +41,9 @@ public final class MeterAudit {
     for (; requestedCount < dueCount; requestedCount++) {
       ControllerMessage request = new ControllerMessage.ListMeter(singleIds[requestedCount]);
       if (requestedCount + 1 < dueCount) {
-        session.send(request);
+        channel.send(request);
       } else {
-        session.sendNow(request);
+        channel.sendNow(request);
       }
     }
     if (remainingTicks == 0 && known.getMeterCount() > 0) {
@@ -55,7 +55,7 @@ public final class MeterAudit {
       } else {
         singleIds = new int[0];
         matchingCount = 0;
-        requestXid = session.sendRequest(ControllerMessage.Request.METERS);
+        requestXid = channel.sendRequest(ControllerMessage.Request.METERS);
       }
     }
   }

@@ -1,24 +1,24 @@
 package org.netquorum.southbound.rules;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.ReadMeterStatistics;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Counts the rules of a meter before each command that modifies or deletes it. Such a command
  * affects all of them, and another writer may have added one since the last listing.
  */
 final class MeterInspector {
-  private final SwitchSession session;
+  private final SwitchChannel channel;
 
   /** The count stays 0 if the switch refuses the request, as it may for an absent meter. */
   private final Int2LongOpenHashMap ruleCountsByXid = new Int2LongOpenHashMap(0);
 
-  MeterInspector(SwitchSession session) {
-    this.session = session;
+  MeterInspector(SwitchChannel channel) {
+    this.channel = channel;
   }
 
   /** Returns the meter that {@code command} modifies or deletes, or 0. */
@@ -32,7 +32,7 @@ final class MeterInspector {
 
   /** Buffers the request, and returns the xid for {@link #finishInspection}. */
   int startInspection(Command command) {
-    int xid = session.send(new ReadMeterStatistics(getChangedMeterId(command)));
+    int xid = channel.send(new ReadMeterStatistics(getChangedMeterId(command)));
     ruleCountsByXid.put(xid, 0);
     return xid;
   }

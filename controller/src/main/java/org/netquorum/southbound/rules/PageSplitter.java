@@ -4,9 +4,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage.CountRulePage;
 import org.netquorum.southbound.openflow.RulePage;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Finds the cookie bit that divides a page of unknown rules most evenly, in one round trip. It
@@ -17,12 +17,12 @@ final class PageSplitter {
   private final Map<Integer, RulePage> pagesByXid = new HashMap<>();
   private final Map<RulePage, Long> ruleCounts = new HashMap<>();
 
-  PageSplitter(SwitchSession session, RulePage page) {
+  PageSplitter(SwitchChannel channel, RulePage page) {
     this.page = page;
-    pagesByXid.put(session.sendRequest(new CountRulePage(page)), page);
+    pagesByXid.put(channel.sendRequest(new CountRulePage(page)), page);
     for (long bit : page.listSplitBits()) {
       RulePage half = page.selectHalf(bit, true);
-      pagesByXid.put(session.sendRequest(new CountRulePage(half)), half);
+      pagesByXid.put(channel.sendRequest(new CountRulePage(half)), half);
     }
   }
 

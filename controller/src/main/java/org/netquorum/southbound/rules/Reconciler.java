@@ -12,8 +12,6 @@ import org.netquorum.southbound.rules.CommandWriter.Batch;
 import org.netquorum.southbound.rules.CommandWriter.SentCommand;
 import org.netquorum.southbound.rules.TableEntry.Deletion;
 import org.netquorum.southbound.rules.TableEntry.Stage;
-import org.netquorum.southbound.session.OwnedSwitch;
-import org.netquorum.southbound.session.Takeover;
 
 /**
  * Writes the difference between the desired and the installed state of one switch, from one listing
@@ -50,7 +48,8 @@ public final class Reconciler {
 
   private final Scheduler scheduler;
   private final TimeSlicedExecutor ruleTasks;
-  private final OwnedSwitch owned;
+  private final SwitchState owned;
+  private final Runnable onReconciled;
   private final CommandWriter writer;
   private final TableOccupancy rules;
   private final TableOccupancy meters;
@@ -85,8 +84,10 @@ public final class Reconciler {
   private boolean hasWrittenDifference;
   private boolean isOpen;
 
-  public Reconciler(OwnedSwitch owned, CommandWriter writer, Runnable rereadTables) {
+  public Reconciler(
+      SwitchState owned, CommandWriter writer, Runnable rereadTables, Runnable onReconciled) {
     this.owned = owned;
+    this.onReconciled = onReconciled;
     this.writer = writer;
     scheduler = owned.getRules().getContext().scheduler();
     ruleTasks = owned.getRules().getContext().ruleTasks();
@@ -455,7 +456,7 @@ public final class Reconciler {
   private void markDifferenceWritten() {
     if (!hasWrittenDifference) {
       hasWrittenDifference = true;
-      owned.recordStep(Takeover.Step.RECONCILED);
+      onReconciled.run();
     }
   }
 }

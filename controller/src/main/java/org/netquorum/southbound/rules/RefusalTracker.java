@@ -18,7 +18,6 @@ import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.rules.TableEntry.Stage;
-import org.netquorum.southbound.session.OwnedSwitch;
 
 /** Reports the commands that a switch refused as conditions, and schedules their retries. */
 final class RefusalTracker {
@@ -27,7 +26,7 @@ final class RefusalTracker {
 
   private record Refusal(TableEntry entry, SwitchCondition condition, EntryPriority priority) {}
 
-  private final OwnedSwitch owned;
+  private final SwitchState owned;
   private final Runnable rereadTables;
 
   /** The last refusal of each entry that has not converged since. */
@@ -38,7 +37,7 @@ final class RefusalTracker {
   private long retryNanos;
   private boolean metersDiffer;
 
-  RefusalTracker(OwnedSwitch owned, Runnable rereadTables) {
+  RefusalTracker(SwitchState owned, Runnable rereadTables) {
     this.owned = owned;
     this.rereadTables = rereadTables;
   }

@@ -6,7 +6,6 @@ import org.netquorum.model.LabelRule;
 import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
@@ -16,11 +15,11 @@ import org.netquorum.southbound.openflow.FlowRule;
  * Keeps one ingress on its standby path until the hops of the recovered primary path have confirmed
  * their rules again. The links of a restarted switch are up before it has those rules.
  */
-final class ReturnGuard {
+public final class ReturnGuard {
   /** The transit and egress rules of the primary path that {@code decision} created. */
-  record PrimaryRules(DecisionPosition decision, List<LabelRule> rules) {}
+  public record PrimaryRules(DecisionPosition decision, List<LabelRule> rules) {}
 
-  private final SwitchContext context;
+  private final RuleContext context;
   private PrimaryRules primaryRules;
 
   /** False only if the ingress has used the primary path since that was last not up. */
@@ -28,7 +27,7 @@ final class ReturnGuard {
 
   private boolean isQuerying;
 
-  ReturnGuard(SwitchContext context, PrimaryRules primaryRules) {
+  ReturnGuard(RuleContext context, PrimaryRules primaryRules) {
     this.context = context;
     this.primaryRules = primaryRules;
   }

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.RulePage;
 import org.netquorum.southbound.openflow.SwitchMessage;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Periodically checks that a switch holds the rules that it confirmed, and no others with our
@@ -28,7 +28,7 @@ public final class RuleAudit {
 
   private static final int MAX_PAGE_COUNT = 4096;
 
-  private final SwitchSession session;
+  private final SwitchChannel channel;
   private final RuleTable rules;
   private final ForeignRuleAudit foreignAudit;
 
@@ -36,7 +36,7 @@ public final class RuleAudit {
   private List<FlowRule> listedRules = new ArrayList<>();
 
   private int remainingTicks;
-  private int requestXid = SwitchSession.NO_XID;
+  private int requestXid = SwitchChannel.NO_XID;
   private final ArrayDeque<RulePage> smallPages = new ArrayDeque<>(0);
   private final ArrayDeque<RulePage> largePages = new ArrayDeque<>(0);
   private @Nullable PageSplitter splitter;
@@ -46,15 +46,15 @@ public final class RuleAudit {
   private Set<FlowRule> unlistedRules = Set.of();
 
   public RuleAudit(
-      SwitchSession session, RuleTable rules, ForeignRuleAudit foreignAudit, int switchIndex) {
-    this.session = session;
+      SwitchChannel channel, RuleTable rules, ForeignRuleAudit foreignAudit, int switchIndex) {
+    this.channel = channel;
     this.rules = rules;
     this.foreignAudit = foreignAudit;
     remainingTicks = PERIOD_TICKS / 2 + 7 * switchIndex % (PERIOD_TICKS / 2);
   }
 
   public boolean isListing() {
-    return requestXid != SwitchSession.NO_XID || splitter != null;
+    return requestXid != SwitchChannel.NO_XID || splitter != null;
   }
 
   public void tick(int elapsedTicks) {
@@ -109,9 +109,9 @@ public final class RuleAudit {
 
   private void requestNextPage() {
     if (!smallPages.isEmpty()) {
-      requestXid = session.sendRequest(new ControllerMessage.ListRulePage(smallPages.remove()));
+      requestXid = channel.sendRequest(new ControllerMessage.ListRulePage(smallPages.remove()));
     } else if (!largePages.isEmpty()) {
-      splitter = new PageSplitter(session, largePages.remove());
+      splitter = new PageSplitter(channel, largePages.remove());
     }
   }
 
@@ -131,7 +131,7 @@ public final class RuleAudit {
 
   /** Abandons the listing if the switch refused one of its requests. */
   public void onError(int xid) {
-    if ((xid == requestXid && xid != SwitchSession.NO_XID)
+    if ((xid == requestXid && xid != SwitchChannel.NO_XID)
         || (splitter != null && splitter.awaitsReply(xid))) {
       clearListing();
     }
@@ -143,7 +143,7 @@ public final class RuleAudit {
    * reconciliation.
    */
   public boolean findDifference(int xid, SwitchMessage.Rules part) {
-    if (xid != requestXid || xid == SwitchSession.NO_XID) {
+    if (xid != requestXid || xid == SwitchChannel.NO_XID) {
       return false;
     }
     TableContents page = new TableContents();
@@ -159,7 +159,7 @@ public final class RuleAudit {
     if (!part.last()) {
       return false;
     }
-    requestXid = SwitchSession.NO_XID;
+    requestXid = SwitchChannel.NO_XID;
     return continueListing();
   }
 
@@ -181,7 +181,7 @@ public final class RuleAudit {
 
   /** Abandons the listing in progress, if any. */
   public void clearListing() {
-    requestXid = SwitchSession.NO_XID;
+    requestXid = SwitchChannel.NO_XID;
     splitter = null;
     smallPages.clear();
     largePages.clear();

@@ -18,7 +18,6 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Gate;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
-import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.RevalidationTracker;
 import org.netquorum.southbound.confirmation.RuleId;
@@ -54,7 +53,7 @@ public final class RuleTable {
       GateTracker gates) {}
 
   private final int switchIndex;
-  private final SwitchContext context;
+  private final RuleContext context;
   private final Long2ObjectOpenHashMap<HopEntry> hops = new Long2ObjectOpenHashMap<>(0);
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private final Map<FlowKey, FixedEntry> fixedEntries = new LinkedHashMap<>();
@@ -68,12 +67,12 @@ public final class RuleTable {
   private Set<Integer> unusedLinks = Set.of();
   private long graphRevision;
 
-  public RuleTable(int switchIndex, SwitchContext context) {
+  public RuleTable(int switchIndex, RuleContext context) {
     this.switchIndex = switchIndex;
     this.context = context;
   }
 
-  void putHop(HopRule rule, EntryPriority priority) {
+  public void putHop(HopRule rule, EntryPriority priority) {
     checkGraphRevision();
     HopEntry entry = getHopEntry(createKey(rule.getId()));
     entry.setCommitted(rule, priority);
@@ -81,7 +80,7 @@ public final class RuleTable {
   }
 
   /** Does nothing if the match has a rule of another revision by now. */
-  void removeHop(RuleId id, long revision) {
+  public void removeHop(RuleId id, long revision) {
     HopEntry entry = hops.get(createKey(id));
     HopRule committed = entry == null ? null : entry.getCommitted();
     if (entry != null && committed != null && committed.rule().revision() == revision) {
@@ -188,11 +187,11 @@ public final class RuleTable {
   }
 
   /** Follows {@link #putIngress} of a record with a standby path, in the same task. */
-  void putPrimaryRules(ReservationRecord record, ReturnGuard.PrimaryRules rules) {
+  public void putPrimaryRules(ReservationRecord record, ReturnGuard.PrimaryRules rules) {
     getIngressEntry(RuleLayout.getIngressMatch(record)).setPrimaryRules(rules);
   }
 
-  void removeIngress(ReservationRecord record) {
+  public void removeIngress(ReservationRecord record) {
     IngressEntry entry = ingresses.get(RuleLayout.getIngressMatch(record));
     if (entry != null) {
       entry.removeRecord(record);
@@ -229,7 +228,7 @@ public final class RuleTable {
   }
 
   /** {@code gates} are those of the links from and to the switch. */
-  void setGates(List<Gate> gates) {
+  public void setGates(List<Gate> gates) {
     this.gates = gates;
     if (attachment != null) {
       boolean affectsIngresses = getGates().setGates(gates, ingresses.values());
@@ -244,7 +243,7 @@ public final class RuleTable {
    * {@code links} are the removed incoming links that no path crosses. The inventory can show a
    * removal before this call, so a link counts as used until it is named here.
    */
-  void setUnusedLinks(Set<Integer> links) {
+  public void setUnusedLinks(Set<Integer> links) {
     boolean isChanged = !links.equals(unusedLinks);
     unusedLinks = links;
     if (isChanged && attachment != null) {
@@ -475,7 +474,7 @@ public final class RuleTable {
     return context.isOverbooked().test(switchIndex);
   }
 
-  SwitchContext getContext() {
+  RuleContext getContext() {
     return context;
   }
 

@@ -5,10 +5,9 @@ import org.netquorum.model.SentinelBudget;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.confirmation.SentinelPool;
 import org.netquorum.southbound.openflow.Dialect;
-import org.netquorum.southbound.session.OwnedSwitch;
 
 /** Gives the sentinels of one switch the entries that admission has booked for them. */
-public record SentinelEntries(OwnedSwitch owned, Dialect dialect, Reconciler reconciler)
+public record SentinelEntries(SwitchState owned, Dialect dialect, Reconciler reconciler)
     implements SentinelPool.Entries {
   @Override
   public int getBudget() {

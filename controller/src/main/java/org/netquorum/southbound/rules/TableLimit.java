@@ -6,8 +6,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.TableKind;
-import org.netquorum.southbound.SwitchContext;
-import org.netquorum.southbound.session.OwnedSwitch;
 
 /**
  * The number of rules or meters that one switch holds at most: the declared limit, or the lower
@@ -30,8 +28,8 @@ final class TableLimit {
   /** A limit that is further away is probed once the table has filled. */
   private static final int MAX_PROBE_COUNT = 16_384;
 
-  private final OwnedSwitch owned;
-  private final SwitchContext context;
+  private final SwitchState owned;
+  private final RuleContext context;
   private final TableKind kind;
   private final Reconciler reconciler;
   private int declared;
@@ -45,7 +43,7 @@ final class TableLimit {
   private long probePauseNanos = MIN_PROBE_PAUSE_NANOS;
   private @Nullable CapacityProbe probe;
 
-  TableLimit(OwnedSwitch owned, TableKind kind, Reconciler reconciler) {
+  TableLimit(SwitchState owned, TableKind kind, Reconciler reconciler) {
     this.owned = owned;
     this.kind = kind;
     this.reconciler = reconciler;

@@ -1,4 +1,4 @@
-/** Derives the expected rules and meters of each owned switch, writes them and audits them. */
+/** Keeps the expected rules and meters of each owned switch, writes them and audits them. */
 @NullMarked
 package org.netquorum.southbound.rules;
 

@@ -2,6 +2,7 @@ package org.netquorum.southbound.session;
 
 import java.util.function.LongConsumer;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowKey;
@@ -22,7 +23,7 @@ final class CounterRefresher {
       new ControllerMessage.DeleteRule(new FlowKey(0, 0, FlowMatch.ANY.withEthType(0x88b6)));
 
   private final Scheduler scheduler;
-  private final SwitchSession session;
+  private final SwitchChannel channel;
   private final FlowCache cache;
   private final LongConsumer reader;
   private int pendingCount;
@@ -30,9 +31,9 @@ final class CounterRefresher {
 
   /** {@code reader} runs after a refresh, with a time that the counters are no older than. */
   CounterRefresher(
-      Scheduler scheduler, SwitchSession session, FlowCache cache, LongConsumer reader) {
+      Scheduler scheduler, SwitchChannel channel, FlowCache cache, LongConsumer reader) {
     this.scheduler = scheduler;
-    this.session = session;
+    this.channel = channel;
     this.cache = cache;
     this.reader = reader;
   }
@@ -43,10 +44,10 @@ final class CounterRefresher {
     }
     pendingCount++;
     long startNanos = scheduler.getNanos();
-    session.send(EMPTY_DELETION);
-    session.bufferRequest(ControllerMessage.Request.BARRIER, _ -> awaitRevalidation(startNanos));
+    channel.send(EMPTY_DELETION);
+    channel.bufferRequest(ControllerMessage.Request.BARRIER, _ -> awaitRevalidation(startNanos));
     cache.prepareRevalidation();
-    session.flush();
+    channel.flush();
   }
 
   private void awaitRevalidation(long startNanos) {

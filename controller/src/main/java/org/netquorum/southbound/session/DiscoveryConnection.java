@@ -3,6 +3,7 @@ package org.netquorum.southbound.session;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.discovery.DiscoverySwitch;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
@@ -19,6 +20,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
   private static final int RULE_TIMEOUT_SECONDS = 60;
 
   private final SwitchSession session;
+  private final SwitchChannel channel;
   private final long dpid;
   private final int switchIndex;
 
@@ -32,6 +34,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
 
   DiscoveryConnection(SwitchSession session, long dpid, int switchIndex) {
     this.session = session;
+    channel = session.getChannel();
     this.dpid = dpid;
     this.switchIndex = switchIndex;
     master = session.getMaster();
@@ -49,7 +52,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
 
   @Override
   public void sendRequest(ControllerMessage request, Consumer<SwitchMessage> replyHandler) {
-    session.sendRequest(request, replyHandler);
+    channel.sendRequest(request, replyHandler);
   }
 
   @Override
@@ -69,14 +72,14 @@ final class DiscoveryConnection implements DiscoverySwitch {
       master.setTemporaryRules(List.of(rule), onInstalled);
       return;
     }
-    session.sendRequest(
+    channel.sendRequest(
         new ControllerMessage.RoleRequest(Role.EQUAL, 0),
         reply -> {
           isRefused |= !(reply instanceof SwitchMessage.RoleReply);
           if (isOpen()) {
-            session.send(new ControllerMessage.AddRule(addTimeout(rule)));
+            channel.send(new ControllerMessage.AddRule(addTimeout(rule)));
           }
-          session.sendRequest(Request.BARRIER, _ -> onInstalled.run());
+          channel.sendRequest(Request.BARRIER, _ -> onInstalled.run());
         });
   }
 
@@ -95,7 +98,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
   @Override
   public void sendFrame(int port, byte[] frame) {
     if (isOpen()) {
-      session.send(new ControllerMessage.PacketOut(port, frame));
+      channel.send(new ControllerMessage.PacketOut(port, frame));
     }
   }
 
@@ -106,7 +109,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
 
   @SuppressWarnings("ReferenceEquality")
   private boolean hasSameRole() {
-    return !session.isClosed()
+    return !channel.isClosed()
         && session.getMaster() == master
         && (master == null || master.isMaster());
   }
@@ -122,7 +125,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
     if (master != null) {
       master.setTemporaryRules(List.of(), () -> {});
     } else if (hasSameRole()) {
-      session.send(new ControllerMessage.DeleteRule(rule.getKey()));
+      channel.send(new ControllerMessage.DeleteRule(rule.getKey()));
       session.becomeStandby();
     }
   }

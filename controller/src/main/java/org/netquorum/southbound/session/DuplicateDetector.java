@@ -140,7 +140,8 @@ public final class DuplicateDetector {
 
   /** A second fencing in one epoch can give the generation of one switch to another. */
   private void compareStandbysAfterReconnect(int switchIndex, SwitchSession primary) {
-    Fencing fencing = new Fencing(owners.getOwner(switchIndex).epoch(), primary.getRemoteAddress());
+    Fencing fencing =
+        new Fencing(owners.getOwner(switchIndex).epoch(), primary.getChannel().getRemoteAddress());
     Fencing previous = lastFencings.put(switchIndex, fencing);
     if (previous != null && previous.epoch() == fencing.epoch() && !previous.equals(fencing)) {
       startComparison(switchIndex, primary, exchange::broadcastIdentityCheck);
@@ -240,7 +241,7 @@ public final class DuplicateDetector {
     primary.writeMarker(marker);
     int portEventCount = primary.getPortEventCount();
     readFingerprint(
-        primary,
+        primary.getChannel(),
         fingerprint -> {
           IdentityCheck.Builder comparison =
               IdentityCheck.newBuilder()
@@ -259,7 +260,7 @@ public final class DuplicateDetector {
       SwitchSession session, IdentityCheck check, Consumer<IdentityCheck.Builder> resultConsumer) {
     session.markCompared();
     readFingerprint(
-        session,
+        session.getChannel(),
         fingerprint -> {
           IdentityCheck.Builder result =
               check.toBuilder()
@@ -276,7 +277,7 @@ public final class DuplicateDetector {
   private void finishComparison(
       SwitchSession primary, int peerId, IdentityCheck check, BooleanConsumer resultConsumer) {
     readFingerprint(
-        primary,
+        primary.getChannel(),
         fingerprint -> {
           boolean hasOtherValues =
               check.getStep() == Step.MISMATCH
@@ -327,7 +328,7 @@ public final class DuplicateDetector {
   }
 
   private String describeConnection(SwitchSession session) {
-    return session.getRemoteAddress() + " to " + Member.formatId(localId);
+    return session.getChannel().getRemoteAddress() + " to " + Member.formatId(localId);
   }
 
   /** Keeps the first description, since each controller sees other source ports. */

@@ -3,6 +3,7 @@ package org.netquorum.southbound.session;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -33,12 +34,12 @@ final class FingerprintReader {
    * connection closes. The statistics and the marker are not awaited, since a switch need not
    * answer them.
    */
-  static void readFingerprint(SwitchSession session, Consumer<Fingerprint> consumer) {
+  static void readFingerprint(SwitchChannel channel, Consumer<Fingerprint> consumer) {
     FingerprintReader reader = new FingerprintReader(consumer);
-    session.bufferRequest(ControllerMessage.Request.GROUPS, reader::addMarker);
-    session.bufferRequest(ControllerMessage.Request.PORT_STATISTICS, reader::addStatistics);
-    session.bufferRequest(new ControllerMessage.RoleRequest(Role.NO_CHANGE, 0), reader::addReply);
-    session.sendRequest(ControllerMessage.Request.PORTS, reader::addReply);
+    channel.bufferRequest(ControllerMessage.Request.GROUPS, reader::addMarker);
+    channel.bufferRequest(ControllerMessage.Request.PORT_STATISTICS, reader::addStatistics);
+    channel.bufferRequest(new ControllerMessage.RoleRequest(Role.NO_CHANGE, 0), reader::addReply);
+    channel.sendRequest(ControllerMessage.Request.PORTS, reader::addReply);
   }
 
   private void addMarker(SwitchMessage message) {

@@ -10,13 +10,12 @@ import org.netquorum.consensus.ReplicatedLog.ReadCallback;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.SwitchCondition;
-import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.ObservedFlowCache;
 import org.netquorum.southbound.confirmation.SentinelPool;
 import org.netquorum.southbound.confirmation.SwitchConnectionId;
 import org.netquorum.southbound.confirmation.TimedFlowCache;
-import org.netquorum.southbound.foreign.RuleMove;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.Dialect;
@@ -31,7 +30,6 @@ import org.netquorum.southbound.rules.MeterAudit;
 import org.netquorum.southbound.rules.Reconciler;
 import org.netquorum.southbound.rules.RuleAudit;
 import org.netquorum.southbound.rules.SentinelEntries;
-import org.netquorum.southbound.rules.SurplusRuleLimiter;
 import org.netquorum.southbound.rules.TableContents;
 import org.netquorum.southbound.wire.UsageRequest;
 import org.netquorum.southbound.wire.UsageSample;
@@ -67,12 +65,13 @@ final class MasterSession {
     STOPPED
   }
 
-  private final SwitchContext context;
+  private final SessionContext context;
   private final OwnedSwitch owned;
   private final SwitchSession session;
+  private final SwitchChannel channel;
   private final SwitchMonitor monitor;
   private final ForeignRuleAudit foreignAudit;
-  private final SurplusRuleLimiter.Account surplusRules;
+  private final OrphanRuleLimiter.Account surplusRules;
   private State state = State.STOPPED;
 
   /** Increases with each state change, which invalidates earlier callbacks and timers. */
@@ -104,19 +103,20 @@ final class MasterSession {
   private @Nullable RuleMove ruleMove;
   private @Nullable UsageSampler usageSampler;
 
-  MasterSession(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+  MasterSession(SessionContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
     this.owned = owned;
     this.session = session;
+    channel = session.getChannel();
     monitor = new SwitchMonitor(context, owned, session);
-    foreignAudit = new ForeignRuleAudit(context, owned, session);
+    foreignAudit = new ForeignRuleAudit(context.rules(), owned.getState(), channel);
     surplusRules = context.surplusRules().new Account();
   }
 
   /** Open vSwitch depends on this lag only if it has no sentinel, so that gets the longest one. */
   private FlowCacheLag getFlowCacheLag() {
     FlowCacheLag lag =
-        session.getDialect() == Dialect.OPEN_VSWITCH
+        channel.getDialect() == Dialect.OPEN_VSWITCH
             ? FlowCacheLag.MAX
             : context.clusterFlowCacheLag().get();
     return lag.forSwitch(context.inventory().get(), owned.getIndex());
@@ -131,7 +131,7 @@ final class MasterSession {
   void restart() {
     String duplicate = context.duplicates().findDuplicate(owned.getIndex());
     if (duplicate == null) {
-      owned.clearCondition(SwitchCondition.DUPLICATE_DPID);
+      owned.getState().clearCondition(SwitchCondition.DUPLICATE_DPID);
       confirmOwnership();
     } else {
       suspendSession(SwitchCondition.DUPLICATE_DPID, duplicate);
@@ -142,9 +142,9 @@ final class MasterSession {
     enterState(State.STOPPED);
     monitor.stopReporting();
     // The other conditions stay until a later connection disproves them.
-    owned.clearCondition(SwitchCondition.DUPLICATE_DPID);
-    owned.clearCondition(SwitchCondition.REFUSED_MASTER);
-    owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
+    owned.getState().clearCondition(SwitchCondition.DUPLICATE_DPID);
+    owned.getState().clearCondition(SwitchCondition.REFUSED_MASTER);
+    owned.getState().clearCondition(SwitchCondition.REFUSED_REQUEST);
     session.setMaster(null);
   }
 
@@ -186,13 +186,13 @@ final class MasterSession {
     }
     // The pages of an audit in progress would mix the tables before and after the move.
     Objects.requireNonNull(ruleAudit).clearListing();
-    ruleMove = new RuleMove(context.scheduler(), session, owned.getRules(), foreignAudit, isDryRun);
+    ruleMove = new RuleMove(context.scheduler(), channel, owned.getRules(), foreignAudit, isDryRun);
     return ruleMove.start().whenComplete((_, _) -> ruleMove = null);
   }
 
   CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
     if (usageSampler == null) {
-      usageSampler = new UsageSampler(context.scheduler(), session, owned.getRules());
+      usageSampler = new UsageSampler(context.scheduler(), channel, owned.getRules());
     }
     return usageSampler.measureUsage(request);
   }
@@ -203,7 +203,7 @@ final class MasterSession {
 
   /** Returns the time until which ticks may be skipped. */
   long tick(long nowNanos, int elapsedTicks) {
-    session.cork();
+    channel.cork();
     int commandCount = state == State.READING_TABLES ? TABLE_READ_COMMAND_COUNT : 0;
     if (writer != null && reconciler != null && sentinels != null) {
       sentinels.updateSentinels();
@@ -226,7 +226,7 @@ final class MasterSession {
     }
     long nextProbeNanos =
         monitor.tick(nowNanos, elapsedTicks, commandCount, state != State.REQUESTING_ROLE);
-    session.uncork();
+    channel.uncork();
     return isReconciled() ? nextProbeNanos : nowNanos;
   }
 
@@ -249,15 +249,15 @@ final class MasterSession {
         contents.add(
             part,
             rule ->
-                !owned.getRules().isSurplusHop(session.getPipeline(), rule)
+                !owned.getRules().isSurplusHop(channel.getPipeline(), rule)
                     || surplusRules.tryAddRule());
-        rulesXid = part.last() ? SwitchSession.NO_XID : rulesXid;
+        rulesXid = part.last() ? SwitchChannel.NO_XID : rulesXid;
         owned.recordStep(Takeover.Step.TABLES_READ);
         reconcileIfReady();
       }
       case SwitchMessage.Meters part when isTableReply(xid, metersXid) -> {
         contents.add(part);
-        metersXid = part.last() ? SwitchSession.NO_XID : metersXid;
+        metersXid = part.last() ? SwitchChannel.NO_XID : metersXid;
         reconcileIfReady();
       }
       case SwitchMessage.Meters part -> {
@@ -299,7 +299,7 @@ final class MasterSession {
 
   private void requestRole() {
     enterState(State.REQUESTING_ROLE);
-    roleXid = session.sendRequest(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
+    roleXid = channel.sendRequest(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
   }
 
   private void onRoleReply(SwitchMessage.RoleReply reply) {
@@ -310,7 +310,7 @@ final class MasterSession {
     }
     wasFenced = true;
     owned.recordStep(Takeover.Step.FENCED);
-    owned.clearCondition(SwitchCondition.REFUSED_MASTER);
+    owned.getState().clearCondition(SwitchCondition.REFUSED_MASTER);
     enterState(State.COMPARING_CONNECTIONS);
     context
         .duplicates()
@@ -342,7 +342,7 @@ final class MasterSession {
 
   /** All switches of a takeover become ready in one task, and each has a whole table to compare. */
   void scheduleReconciliation() {
-    context.ruleTasks().execute(this::reconcileIfReady, /* isForeground= */ false);
+    context.rules().ruleTasks().execute(this::reconcileIfReady, /* isForeground= */ false);
   }
 
   private void readTables() {
@@ -351,8 +351,8 @@ final class MasterSession {
       return;
     }
     enterState(State.READING_TABLES);
-    rulesXid = session.bufferRequest(Request.RULES, null);
-    metersXid = session.sendRequest(Request.METERS);
+    rulesXid = channel.bufferRequest(Request.RULES, null);
+    metersXid = channel.sendRequest(Request.METERS);
     if (!barrierPassed) {
       passBarrier();
     }
@@ -361,13 +361,13 @@ final class MasterSession {
   /** Starts writing the difference once both the switch's tables and the records are complete. */
   private void reconcileIfReady() {
     if (contents.getEntryCount() > TableContents.MAX_ENTRY_COUNT) {
-      session.close(
+      channel.close(
           "the switch lists more than " + TableContents.MAX_ENTRY_COUNT + " rules and meters");
     } else if (state == State.AWAITING_MEMORY) {
       readTables();
     } else if (state == State.READING_TABLES
-        && rulesXid == SwitchSession.NO_XID
-        && metersXid == SwitchSession.NO_XID
+        && rulesXid == SwitchChannel.NO_XID
+        && metersXid == SwitchChannel.NO_XID
         && barrierPassed
         && owned.hasRecords()) {
       if (contents.outdated) {
@@ -385,19 +385,27 @@ final class MasterSession {
       TableContents actual = contents;
       enterState(State.WRITING);
       if (connectionId == null) {
-        connectionId = context.hopExchange().startConnection(owned.getIndex(), owned.getEpoch());
+        connectionId =
+            context.rules().hopExchange().startConnection(owned.getIndex(), owned.getEpoch());
       }
       hasDeletedSurplusRules = false;
-      owned.clearCondition(SwitchCondition.REFUSED_REQUEST);
-      writer = new CommandWriter(context.scheduler(), owned, session, monitor, this::readTables);
-      reconciler = new Reconciler(owned, writer, this::readTables);
+      owned.getState().clearCondition(SwitchCondition.REFUSED_REQUEST);
+      writer =
+          new CommandWriter(
+              context.scheduler(), owned.getState(), channel, monitor, this::readTables);
+      reconciler =
+          new Reconciler(
+              owned.getState(),
+              writer,
+              this::readTables,
+              () -> owned.recordStep(Takeover.Step.RECONCILED));
       sentinels =
           new SentinelPool(
               context.scheduler(),
-              session,
+              channel,
               monitor,
               owned.getEpoch(),
-              new SentinelEntries(owned, session.getDialect(), reconciler));
+              new SentinelEntries(owned.getState(), channel.getDialect(), reconciler));
       FlowCache flowCache =
           new ObservedFlowCache(
               context.scheduler(),
@@ -405,12 +413,12 @@ final class MasterSession {
               new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
       owned
           .getRules()
-          .attach(reconciler, connectionId, actual, session.getPipeline(), flowCache, sentinels);
+          .attach(reconciler, connectionId, actual, channel.getPipeline(), flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
       monitor.setFlowCache(flowCache);
       prepareProbes();
-      audit = new MeterAudit(session, owned.getRules().getMeters(), owned.getIndex());
-      ruleAudit = new RuleAudit(session, owned.getRules(), foreignAudit, owned.getIndex());
+      audit = new MeterAudit(channel, owned.getRules().getMeters(), owned.getIndex());
+      ruleAudit = new RuleAudit(channel, owned.getRules(), foreignAudit, owned.getIndex());
       foreignAudit.onAttached(actual.listStaticRuleInputs());
     }
   }
@@ -443,7 +451,7 @@ final class MasterSession {
    * Reconciles again after another writer, such as an operator's tool, deleted one of our rules.
    */
   private void onRuleRemoved(SwitchMessage.RuleRemoved removed) {
-    if (session.getPipeline().findSentinelIndex(removed.key()) >= 0) {
+    if (channel.getPipeline().findSentinelIndex(removed.key()) >= 0) {
       if (sentinels != null) {
         sentinels.onRuleRemoved(removed);
       }
@@ -452,7 +460,7 @@ final class MasterSession {
     // Before the records are loaded, the rule may be expected although the table lacks its entry.
     if (barrierPassed
         && owned.hasRecords()
-        && owned.getRules().isRemovalExpected(session.getPipeline(), removed)) {
+        && owned.getRules().isRemovalExpected(channel.getPipeline(), removed)) {
       return;
     }
     if (state == State.WRITING) {
@@ -472,7 +480,7 @@ final class MasterSession {
     } else if (isMaster() && error.isSlaveWrite()) {
       onDemoted();
     } else if (isTableReply(xid, metersXid) && error.isUnsupportedRequest()) {
-      metersXid = SwitchSession.NO_XID; // A switch without meters can still be a transit switch.
+      metersXid = SwitchChannel.NO_XID; // A switch without meters can still be a transit switch.
       reconcileIfReady();
     } else if (isTableReply(xid, rulesXid) || isTableReply(xid, metersXid)) {
       suspendSession(SwitchCondition.REFUSED_REQUEST, "refused to list its tables with " + error);
@@ -487,7 +495,7 @@ final class MasterSession {
   }
 
   private void suspendSession(SwitchCondition condition, String detail) {
-    owned.raiseCondition(condition, detail);
+    owned.getState().raiseCondition(condition, detail);
     restartAfterDelay();
     monitor.stopReporting();
     context.observer().onUnreachable(owned.getIndex(), owned.getEpoch());
@@ -511,7 +519,7 @@ final class MasterSession {
   }
 
   private boolean isTableReply(int xid, int requestXid) {
-    return state == State.READING_TABLES && xid == requestXid && xid != SwitchSession.NO_XID;
+    return state == State.READING_TABLES && xid == requestXid && xid != SwitchChannel.NO_XID;
   }
 
   private void enterState(State next) {
@@ -519,7 +527,7 @@ final class MasterSession {
     boolean isRelisting = state == State.WRITING && next == State.READING_TABLES;
     state = next;
     if (connectionId != null && (isRelisting || !isMaster())) {
-      context.hopExchange().endConnection(connectionId);
+      context.rules().hopExchange().endConnection(connectionId);
       connectionId = null;
     }
     transitionCount++;

@@ -1,25 +1,22 @@
 package org.netquorum.southbound.session;
 
-import java.util.EnumSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.model.SwitchCondition;
-import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.rules.RuleTable;
+import org.netquorum.southbound.rules.SwitchState;
 import org.netquorum.southbound.wire.UsageRequest;
 import org.netquorum.southbound.wire.UsageSample;
 
-/** One switch in one epoch: its expected rules, which outlast connections, and its fencing. */
-public final class OwnedSwitch {
+/** One switch in one epoch: its {@link SwitchState}, and the fencing of its current connection. */
+final class OwnedSwitch {
   /** Keeps a switch that never converges from holding the memory that others wait for. */
   private static final long CONVERGENCE_TIMEOUT_NANOS = 30_000_000_000L;
 
-  private final SwitchContext context;
-  private final int switchIndex;
+  private final SessionContext context;
   private final long epoch;
-  private final EnumSet<SwitchCondition> conditions = EnumSet.noneOf(SwitchCondition.class);
-  private RuleTable rules;
+  private final SwitchState state;
   private @Nullable MasterSession master;
   private @Nullable Takeover takeover;
   private boolean recordsLoaded;
@@ -30,30 +27,34 @@ public final class OwnedSwitch {
   private int elapsedTicks;
   private long nextTickNanos;
 
-  OwnedSwitch(SwitchContext context, int switchIndex, long epoch) {
+  OwnedSwitch(SessionContext context, int switchIndex, long epoch) {
     this.context = context;
-    this.switchIndex = switchIndex;
+
     this.epoch = epoch;
-    rules = new RuleTable(switchIndex, context);
+    state = new SwitchState(context.rules(), switchIndex);
   }
 
-  public int getIndex() {
-    return switchIndex;
+  int getIndex() {
+    return state.getIndex();
+  }
+
+  SwitchState getState() {
+    return state;
   }
 
   long getEpoch() {
     return epoch;
   }
 
-  public RuleTable getRules() {
-    return rules;
+  RuleTable getRules() {
+    return state.getRules();
   }
 
   /** Drops all queued commands, and fences {@code session} unless it is null. */
   void setSession(@Nullable SwitchSession session) {
     close();
     if (session == null) {
-      context.observer().onUnreachable(switchIndex, epoch);
+      context.observer().onUnreachable(getIndex(), epoch);
     } else {
       master = new MasterSession(context, this, session);
       master.start();
@@ -92,7 +93,7 @@ public final class OwnedSwitch {
     }
   }
 
-  public void recordStep(Takeover.Step step) {
+  void recordStep(Takeover.Step step) {
     if (takeover != null) {
       takeover.recordStep(step);
     }
@@ -118,12 +119,11 @@ public final class OwnedSwitch {
   void unloadRules() {
     isUnloaded = true;
     recordsLoaded = false;
-    RuleTable unloaded = rules;
+
     if (master != null) {
       master.onRulesUnloaded();
     }
-    rules = new RuleTable(switchIndex, context);
-    rules.copyEarlyRules(unloaded);
+    state.unloadRules();
   }
 
   boolean isUnloaded() {
@@ -182,33 +182,8 @@ public final class OwnedSwitch {
   }
 
   void onDuplicateFound() {
-    if (master != null && !handingOver && !hasCondition(SwitchCondition.DUPLICATE_DPID)) {
+    if (master != null && !handingOver && !state.hasCondition(SwitchCondition.DUPLICATE_DPID)) {
       master.restart();
     }
-  }
-
-  /** {@code detail} is a predicate whose subject is the switch. */
-  public void raiseCondition(SwitchCondition condition, String detail) {
-    conditions.add(condition);
-    context.observer().onConditionRaised(switchIndex, condition, detail);
-  }
-
-  public void clearCondition(SwitchCondition condition) {
-    if (conditions.remove(condition)) {
-      context.observer().onConditionCleared(switchIndex, condition);
-    }
-  }
-
-  public boolean hasCondition(SwitchCondition condition) {
-    return conditions.contains(condition);
-  }
-
-  void clearConditions() {
-    conditions.clone().forEach(this::clearCondition);
-  }
-
-  /** Takes over the conditions that this controller has raised for the same switch. */
-  void copyConditions(OwnedSwitch previous) {
-    conditions.addAll(previous.conditions);
   }
 }

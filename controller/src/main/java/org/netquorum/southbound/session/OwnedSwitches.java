@@ -16,7 +16,6 @@ import org.netquorum.model.LabelRule;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
-import org.netquorum.southbound.SwitchContext;
 import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.RuleId;
@@ -34,24 +33,26 @@ public final class OwnedSwitches {
   /** Covers the successor's fencing, so that the view of a moved switch does not age meanwhile. */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  private final SwitchContext context;
+  private final SessionContext context;
   private final IntFunction<Map<SwitchCondition, String>> publishedConditions;
   private final Int2ObjectOpenHashMap<OwnedSwitch> switches = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectOpenHashMap<SwitchSession> sessions = new Int2ObjectOpenHashMap<>();
   private volatile int reconciledCount;
 
   public OwnedSwitches(
-      SwitchContext context, IntFunction<Map<SwitchCondition, String>> publishedConditions) {
+      SessionContext context, IntFunction<Map<SwitchCondition, String>> publishedConditions) {
     this.context = context;
     this.publishedConditions = publishedConditions;
   }
 
   public void start() {
-    context.hopConfirmations().start();
-    context.observer().setLinkFailureListener(context.switchovers()::onLinkFailed);
+    context.rules().hopConfirmations().start();
+    context.observer().setLinkFailureListener(context.rules().switchovers()::onLinkFailed);
     context
+        .rules()
         .hopExchange()
-        .start(this::answerQuery, context.hopConfirmations(), context.duplicates()::onMessage);
+        .start(
+            this::answerQuery, context.rules().hopConfirmations(), context.duplicates()::onMessage);
     context.scheduler().repeat(TICK_NANOS, this::tick);
   }
 
@@ -61,7 +62,7 @@ public final class OwnedSwitches {
     OwnedSwitch previous = switches.put(switchIndex, owned);
     if (previous != null) {
       previous.close();
-      owned.copyConditions(previous);
+      owned.getState().copyConditions(previous.getState());
       if (previous.getEpoch() == epoch) {
         owned.getRules().copyEarlyRules(previous.getRules());
       }
@@ -78,7 +79,7 @@ public final class OwnedSwitches {
         .forEach((condition, detail) -> {
           switch (condition) {
             case REFUSED_RULE, REFUSED_METER, UNANSWERED_BARRIER ->
-                owned.raiseCondition(condition, detail);
+                owned.getState().raiseCondition(condition, detail);
             case DUPLICATE_DPID -> context.duplicates().addDuplicate(owned.getIndex(), detail);
             default -> {}
           }
@@ -108,7 +109,7 @@ public final class OwnedSwitches {
   private void finishRelease(int switchIndex) {
     OwnedSwitch owned = Objects.requireNonNull(switches.remove(switchIndex));
     owned.close();
-    owned.clearConditions();
+    owned.getState().clearConditions();
     context.observer().onReleased(switchIndex);
     SwitchSession session = sessions.get(switchIndex);
     if (session != null) {
@@ -122,7 +123,7 @@ public final class OwnedSwitches {
       sessions.remove(switchIndex);
     } else {
       sessions.put(switchIndex, session);
-      session.exemptFromEviction();
+      session.getChannel().exemptFromEviction();
     }
     OwnedSwitch owned = switches.get(switchIndex);
     if (owned != null && owned.isHandingOver()) {
@@ -158,12 +159,12 @@ public final class OwnedSwitches {
   /** See {@link HopConfirmationTracker#putPath}. */
   public void putUnconfirmedPath(
       ReservationRecord record, LegRole role, DecisionPosition decision, List<LabelRule> rules) {
-    context.hopConfirmations().putPath(record, role, decision, rules);
+    context.rules().hopConfirmations().putPath(record, role, decision, rules);
   }
 
   /** The gate of the link has changed; the link may have any owners. */
   public void onLinkGated(int directedLink) {
-    context.switchovers().onLinkFailed(directedLink);
+    context.rules().switchovers().onLinkFailed(directedLink);
   }
 
   public void onRecordsLoaded(int switchIndex) {

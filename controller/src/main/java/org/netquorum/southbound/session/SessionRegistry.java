@@ -11,8 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ConnectionListener;
-import org.netquorum.model.HandoffTable;
-import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.discovery.DiscoverySwitch;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.slf4j.Logger;
@@ -28,7 +27,7 @@ public final class SessionRegistry {
   private static final int MAX_SESSIONS_PER_SWITCH = 4;
   private static final int MAX_LISTED_UNKNOWN_COUNT = 10;
 
-  private final SwitchContext context;
+  private final SessionContext context;
   private final OwnedSwitches ownedSwitches;
   private final ConnectionListener listener;
   private final Executor toStateThread;
@@ -42,7 +41,7 @@ public final class SessionRegistry {
   private boolean caughtUp;
 
   public SessionRegistry(
-      SwitchContext context,
+      SessionContext context,
       OwnedSwitches ownedSwitches,
       ConnectionListener listener,
       Executor toStateThread) {
@@ -103,7 +102,8 @@ public final class SessionRegistry {
   }
 
   public SwitchSession accept(SwitchConnection connection) {
-    SwitchSession session = new SwitchSession(connection, this);
+    SwitchSession session =
+        new SwitchSession(new SwitchChannel(connection, context.handoffTable()), this);
     sessions.add(session);
     if (isolated) {
       session.closeUnlessFenced();
@@ -121,11 +121,7 @@ public final class SessionRegistry {
   }
 
   public void closeSessions() {
-    sessions.forEach(SwitchSession::closeQuietly);
-  }
-
-  HandoffTable getHandoffTable() {
-    return context.handoffTable();
+    sessions.forEach(session -> session.getChannel().closeQuietly());
   }
 
   void onIdentified(SwitchSession session, long dpid) {
@@ -134,7 +130,9 @@ public final class SessionRegistry {
     siblings.forEach(SwitchSession::probe);
     siblings.add(session);
     if (siblings.size() > MAX_SESSIONS_PER_SWITCH) {
-      session.close("dpid " + Long.toUnsignedString(dpid) + " has too many connections");
+      session
+          .getChannel()
+          .close("dpid " + Long.toUnsignedString(dpid) + " has too many connections");
     } else if (siblings.size() == 1 && !adopt(dpid)) {
       unknownDpids.add(dpid);
     } else if (siblings.getFirst().wasFenced()) {

@@ -15,7 +15,8 @@ import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
-import org.netquorum.southbound.SwitchContext;
+import org.netquorum.southbound.channel.LivenessMonitor;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
@@ -32,7 +33,7 @@ import org.netquorum.southbound.probe.SwitchProber;
  * <p>Silence is counted in ticks, not in elapsed time, so a pause of this process counts as one
  * tick, and the replies that arrived meanwhile are read before any timeout.
  */
-public final class SwitchMonitor implements SwitchProber.Connection {
+final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
   private static final int PROBE_PERIOD_TICKS = 8;
 
   /** Half a tick short of 120 ms, so that timer jitter does not add a tick to it. */
@@ -62,13 +63,14 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   /** Counters are optional, so an unanswered request is repeated and the connection stays open. */
   private static final long STATISTICS_TIMEOUT_NANOS =
-      SwitchSession.REQUEST_TIMEOUT_SECONDS * 1_000_000_000L;
+      SwitchChannel.REQUEST_TIMEOUT_SECONDS * 1_000_000_000L;
 
-  private final SwitchContext context;
+  private final SessionContext context;
   private final SwitchObserver observer;
   private final OwnedSwitch owned;
   private final int switchIndex;
   private final SwitchSession session;
+  private final SwitchChannel channel;
   private final SwitchProber prober;
   private final Map<Integer, Port> portsByNumber = new HashMap<>();
 
@@ -115,10 +117,11 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private long countersNanos;
   private long polledDurationNanos;
 
-  SwitchMonitor(SwitchContext context, OwnedSwitch owned, SwitchSession session) {
+  SwitchMonitor(SessionContext context, OwnedSwitch owned, SwitchSession session) {
     this.context = context;
     this.owned = owned;
     this.session = session;
+    channel = session.getChannel();
     observer = context.observer();
     switchIndex = owned.getIndex();
     prober = new SwitchProber(context.linkProbes(), switchIndex, owned.getEpoch(), this);
@@ -130,27 +133,27 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     lastProbeNanos = statisticsNanos;
   }
 
-  /** Returns the time by which {@code commandCount} unanswered commands extend a timeout. */
-  public static int getExtensionTicks(int commandCount) {
+  @Override
+  public int getExtensionTicks(int commandCount) {
     return Math.min(commandCount / COMMANDS_PER_TICK, MAX_EXTENSION_TICKS);
   }
 
   void startReporting() {
     fenced = true;
-    reportsLiveness |= session.getDialect() == Dialect.OPEN_VSWITCH;
+    reportsLiveness |= channel.getDialect() == Dialect.OPEN_VSWITCH;
     portsByNumber.clear();
     portsNanos = context.scheduler().getNanos();
     // An owner keeps reporting after a demotion, which makes it a slave.
-    session.send(Request.ENABLE_SLAVE_PORT_STATUS);
-    portsXid = session.sendRequest(Request.PORTS);
+    channel.send(Request.ENABLE_SLAVE_PORT_STATUS);
+    portsXid = channel.sendRequest(Request.PORTS);
   }
 
   void stopReporting() {
     fenced = false;
     reporting = false;
-    portsXid = SwitchSession.NO_XID;
+    portsXid = SwitchChannel.NO_XID;
     checkedInventory = null;
-    owned.clearCondition(SwitchCondition.MISSING_PORTS);
+    owned.getState().clearCondition(SwitchCondition.MISSING_PORTS);
     prober.stop();
   }
 
@@ -185,17 +188,17 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   @Override
   public void sendFrame(int port, byte[] frame) {
-    session.send(new ControllerMessage.PacketOut(port, Pipeline.RESERVED_QUEUE, frame));
+    channel.send(new ControllerMessage.PacketOut(port, Pipeline.RESERVED_QUEUE, frame));
     // The probes of a switch's ports are mostly due together, and then share one write.
-    context.scheduler().execute(session::flush);
+    context.scheduler().execute(channel::flush);
   }
 
   @Override
   public void setMiscabling(@Nullable String detail) {
     if (detail == null) {
-      owned.clearCondition(SwitchCondition.MISCABLED_PORTS);
+      owned.getState().clearCondition(SwitchCondition.MISCABLED_PORTS);
     } else {
-      owned.raiseCondition(SwitchCondition.MISCABLED_PORTS, detail);
+      owned.getState().raiseCondition(SwitchCondition.MISCABLED_PORTS, detail);
     }
   }
 
@@ -203,6 +206,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     return reporting;
   }
 
+  @Override
   public boolean isProbeDue(long nowNanos) {
     return nowNanos - nextProbeNanos >= 0;
   }
@@ -212,6 +216,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
    * only by its reply, for which an echo that has just become due waits one tick. It replaces no
    * statistics request.
    */
+  @Override
   public void onBarrierSent(long nowNanos) {
     if (isProbeDue(nowNanos)
         && !observer.isLoadPolled(switchIndex)
@@ -220,6 +225,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     }
   }
 
+  @Override
   public void onBarrierAnswered(long requestNanos) {
     if (requestNanos - lastProbeNanos > 0) {
       recordProbe(requestNanos);
@@ -250,7 +256,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
             ? null
             : new CounterRefresher(
                 context.scheduler(),
-                session,
+                channel,
                 cache,
                 refreshedNanos -> readCounters(refreshedNanos, findVirtualLinkPorts()));
   }
@@ -270,7 +276,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   private boolean mayReadCounters() {
     return reporting
         && !owned.isHandingOver()
-        && (statisticsXid == SwitchSession.NO_XID
+        && (statisticsXid == SwitchChannel.NO_XID
             || context.scheduler().getNanos() - statisticsNanos > STATISTICS_TIMEOUT_NANOS);
   }
 
@@ -282,7 +288,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
       virtualPorts = virtualLinkPorts;
       countersNanos = updatedNanos;
       statisticsNanos = virtualPorts.length == 0 ? updatedNanos : context.scheduler().getNanos();
-      statisticsXid = session.sendNow(Request.PORT_STATISTICS);
+      statisticsXid = channel.sendNow(Request.PORT_STATISTICS);
     }
   }
 
@@ -293,7 +299,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
         .map(inventory::getSourcePort)
         .filter(number -> {
           Port port = portsByNumber.get(number);
-          return session.getDialect() == Dialect.OPEN_VSWITCH
+          return channel.getDialect() == Dialect.OPEN_VSWITCH
               && port != null
               && port.up()
               && port.speedMbps() == 0;
@@ -317,11 +323,11 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     silentTicks += elapsedTicks;
     int overdueTicks = silentTicks - getExtensionTicks(unansweredCommandCount);
     if (overdueTicks >= DISCONNECT_TICKS) {
-      session.close("an owned switch does not answer");
+      channel.close("an owned switch does not answer");
     } else if (overdueTicks >= UNREACHABLE_TICKS && !unreachable) {
       unreachable = true;
       reporting = false;
-      portsXid = SwitchSession.NO_XID;
+      portsXid = SwitchChannel.NO_XID;
       observer.onUnreachable(switchIndex, owned.getEpoch());
       prober.stop();
     }
@@ -345,7 +351,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
       onPortStatus(status);
     } else if (message instanceof SwitchMessage.PacketIn packet) {
       prober.onFrame(packet.inPort(), packet.data());
-    } else if (xid == SwitchSession.NO_XID) {
+    } else if (xid == SwitchChannel.NO_XID) {
       return;
     } else if (message == Signal.ECHO_REPLY && echoNanosByXid.containsKey(xid)) {
       long requestNanos = echoNanosByXid.remove(xid);
@@ -357,13 +363,13 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     } else if (xid == statisticsXid && message instanceof SwitchMessage.PortStatistics part) {
       onPortStatistics(part);
     } else if (xid == statisticsXid && message instanceof SwitchMessage.ErrorReply) {
-      statisticsXid = SwitchSession.NO_XID;
+      statisticsXid = SwitchChannel.NO_XID;
       needsEchoes = true;
     } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
-      session.close("the switch refused to list its ports with " + error);
+      channel.close("the switch refused to list its ports with " + error);
     }
     if (Math.max(portsByNumber.size(), polledPorts.size()) > MAX_PORT_COUNT) {
-      session.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
+      channel.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
     }
   }
 
@@ -387,7 +393,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
   }
 
   private void sendEcho(long nowNanos) {
-    echoNanosByXid.put(session.sendNow(Request.ECHO), nowNanos);
+    echoNanosByXid.put(channel.sendNow(Request.ECHO), nowNanos);
   }
 
   private void updateMinRoundTrip(long requestNanos) {
@@ -430,7 +436,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
 
   /** An unanswered request gets no extension, since the switch may answer an echo sooner. */
   private long getProbeNanosAfterStatistics() {
-    boolean answered = statisticsXid == SwitchSession.NO_XID;
+    boolean answered = statisticsXid == SwitchChannel.NO_XID;
     return statisticsNanos
         + PROBE_PERIOD_NANOS
         + (answered ? observer.getProbeExtensionNanos(minRoundTripNanos) : 0);
@@ -491,12 +497,12 @@ public final class SwitchMonitor implements SwitchProber.Connection {
       }
     }
     if (part.last()) {
-      portsXid = SwitchSession.NO_XID;
+      portsXid = SwitchChannel.NO_XID;
       reporting = true;
       lastVerifiedNanos = portsNanos;
       checkedInventory = null;
       List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
-      observer.onDescriptionRead(switchIndex, session.supportsNestedPrefixes());
+      observer.onDescriptionRead(switchIndex, channel.supportsNestedPrefixes());
       prober.updateLinks();
       observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
     }
@@ -510,7 +516,7 @@ public final class SwitchMonitor implements SwitchProber.Connection {
     polledBytes.addElements(polledBytes.size(), part.transmittedBytes());
     polledReceivedBytes.addElements(polledReceivedBytes.size(), part.receivedBytes());
     if (part.last()) {
-      statisticsXid = SwitchSession.NO_XID;
+      statisticsXid = SwitchChannel.NO_XID;
       needsEchoes = reporting && lastVerifiedNanos - statisticsNanos > 0;
       onProbeAnswered(statisticsNanos);
       if (reporting) {
@@ -544,14 +550,16 @@ public final class SwitchMonitor implements SwitchProber.Connection {
             .mapToObj(Integer::toUnsignedString)
             .toList();
     if (missingPorts.isEmpty()) {
-      owned.clearCondition(SwitchCondition.MISSING_PORTS);
+      owned.getState().clearCondition(SwitchCondition.MISSING_PORTS);
       return;
     }
     String listed = String.join(", ", missingPorts.subList(0, Math.min(missingPorts.size(), 16)));
-    owned.raiseCondition(
-        SwitchCondition.MISSING_PORTS,
-        "lacks ports that the inventory lists: "
-            + listed
-            + (missingPorts.size() > 16 ? ", ..." : ""));
+    owned
+        .getState()
+        .raiseCondition(
+            SwitchCondition.MISSING_PORTS,
+            "lacks ports that the inventory lists: "
+                + listed
+                + (missingPorts.size() > 16 ? ", ..." : ""));
   }
 }

@@ -8,6 +8,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.SwitchMessage;
@@ -31,13 +32,13 @@ public final class UsageSampler {
   private record Reading(MeterStatistics statistics, long requestNanos) {}
 
   private final Scheduler scheduler;
-  private final SwitchSession session;
+  private final SwitchChannel channel;
   private final RuleTable rules;
   private int runningCount;
 
-  UsageSampler(Scheduler scheduler, SwitchSession session, RuleTable rules) {
+  UsageSampler(Scheduler scheduler, SwitchChannel channel, RuleTable rules) {
     this.scheduler = scheduler;
-    this.session = session;
+    this.channel = channel;
     this.rules = rules;
   }
 
@@ -157,7 +158,7 @@ public final class UsageSampler {
         return;
       }
       long requestNanos = scheduler.getNanos();
-      session.sendRequest(
+      channel.sendRequest(
           new ControllerMessage.ReadMeterStatistics(meter.meterId()),
           reply -> {
             if (!checkRunning()) {
@@ -177,7 +178,7 @@ public final class UsageSampler {
 
     /** Returns whether the measurement may go on. If not, it has ended. */
     private boolean checkRunning() {
-      if (session.isClosed() || !rules.isAttached()) {
+      if (channel.isClosed() || !rules.isAttached()) {
         fail(createUnreachableError());
       }
       return !result.isDone();

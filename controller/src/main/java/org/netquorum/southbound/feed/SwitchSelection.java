@@ -1,4 +1,4 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.feed;
 
 import java.util.BitSet;
 import java.util.function.Consumer;

@@ -13,13 +13,13 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.TestRules;
 
 /** One controller owns more rules than its memory holds. */
-class TableRotationTest {
+class RuleTableCacheTest {
   private static final int RECORD_COUNT = 20;
 
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeController owner = fixture.getController(1);
 
-  TableRotationTest() {
+  RuleTableCacheTest() {
     for (int index = 0; index < RECORD_COUNT; index++) {
       fixture.reserve(null, 100, 0, 1, 2, 3, 4);
     }

@@ -1,4 +1,4 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.feed;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -10,7 +10,7 @@ import org.netquorum.model.RuleBudget;
  * enough for all of them. If a heap was reduced, or an earlier release admitted too much, they are
  * loaded in round-robin order, so that each switch still converges. State thread only.
  */
-final class TableRotation {
+final class RuleTableCache {
   private final RuleBudget budget;
   private final IntConsumer loadTable;
   private final IntConsumer unloadTable;
@@ -21,7 +21,7 @@ final class TableRotation {
   private final IntLinkedOpenHashSet waitingSwitches = new IntLinkedOpenHashSet();
   private long usedBytes;
 
-  TableRotation(RuleBudget budget, IntConsumer loadTable, IntConsumer unloadTable) {
+  RuleTableCache(RuleBudget budget, IntConsumer loadTable, IntConsumer unloadTable) {
     this.budget = budget;
     this.loadTable = loadTable;
     this.unloadTable = unloadTable;

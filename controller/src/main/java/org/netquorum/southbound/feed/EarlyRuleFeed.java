@@ -1,4 +1,4 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.feed;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -18,6 +18,10 @@ import org.netquorum.reservation.state.BlockReader;
 import org.netquorum.reservation.state.Operation;
 import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.HopExchange;
+import org.netquorum.southbound.rules.EarlyRule;
+import org.netquorum.southbound.rules.EntryPriority;
+import org.netquorum.southbound.rules.HopRule;
+import org.netquorum.southbound.rules.Subscription;
 import org.netquorum.southbound.session.OwnedSwitches;
 
 /**

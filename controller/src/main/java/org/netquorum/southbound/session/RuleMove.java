@@ -1,4 +1,4 @@
-package org.netquorum.southbound.foreign;
+package org.netquorum.southbound.session;
 
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -12,6 +12,8 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.runtime.Scheduler;
+import org.netquorum.southbound.channel.SwitchChannel;
+import org.netquorum.southbound.foreign.MovePlan;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteForeignRule;
@@ -20,7 +22,6 @@ import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.rules.ForeignRuleAudit;
 import org.netquorum.southbound.rules.RuleTable;
-import org.netquorum.southbound.session.SwitchSession;
 
 /**
  * Executes one {@link MovePlan} on a fenced connection. It keeps no state elsewhere: every prefix
@@ -33,7 +34,7 @@ public final class RuleMove {
   private static final long STATIC_RULE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
-  private final SwitchSession session;
+  private final SwitchChannel channel;
   private final RuleTable table;
   private final ForeignRuleAudit audit;
   private final boolean isDryRun;
@@ -44,12 +45,12 @@ public final class RuleMove {
 
   public RuleMove(
       Scheduler scheduler,
-      SwitchSession session,
+      SwitchChannel channel,
       RuleTable table,
       ForeignRuleAudit audit,
       boolean isDryRun) {
     this.scheduler = scheduler;
-    this.session = session;
+    this.channel = channel;
     this.table = table;
     this.audit = audit;
     this.isDryRun = isDryRun;
@@ -57,7 +58,7 @@ public final class RuleMove {
 
   /** The result completes on the switch thread, and lacks the switch's id. */
   public CompletableFuture<MoveForeignRulesResponse> start() {
-    session.sendRequest(Request.RULES, this::onListingPart);
+    channel.sendRequest(Request.RULES, this::onListingPart);
     return result;
   }
 
@@ -91,7 +92,7 @@ public final class RuleMove {
           Reason.INVALID_ARGUMENT,
           "the switch has more than " + MAX_FOREIGN_RULE_COUNT + " rules of other writers");
     } else if (part.last()) {
-      executePlan(MovePlan.create(session.getPipeline(), listedRules, audit::isLinkPort));
+      executePlan(MovePlan.create(channel.getPipeline(), listedRules, audit::isLinkPort));
     }
   }
 
@@ -158,20 +159,20 @@ public final class RuleMove {
     for (FlowRule rule : batch) {
       // A switch may reorder the commands between two barriers.
       if (isDeletion && rule.priority() != priority) {
-        session.sendRequest(Request.BARRIER, _ -> {});
+        channel.sendRequest(Request.BARRIER, _ -> {});
         priority = rule.priority();
       }
       ControllerMessage command =
           isDeletion ? new DeleteForeignRule(rule.getKey(), rule.cookie()) : new AddRule(rule);
-      commandXids.add(session.send(command));
+      commandXids.add(channel.send(command));
     }
-    session.sendRequest(Request.BARRIER, _ -> sendBatches(batches, isDeletion, nextStep));
+    channel.sendRequest(Request.BARRIER, _ -> sendBatches(batches, isDeletion, nextStep));
   }
 
   private void complete(MovePlan plan) {
     result.complete(
         MoveForeignRulesResponse.newBuilder()
-            .setHandoffTable(session.getPipeline().handoffTable())
+            .setHandoffTable(channel.getPipeline().handoffTable())
             .setRuleCount(plan.originals().size())
             .build());
   }

@@ -1,4 +1,4 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.feed;
 
 import java.util.BitSet;
 import java.util.HashSet;
@@ -11,6 +11,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.RuleId;
+import org.netquorum.southbound.rules.EntryPriority;
 
 /**
  * Reports the confirmed paths that use a rule which its switch has lost and refuses. A lost rule
@@ -41,7 +42,7 @@ public final class LostRuleReporter {
   }
 
   /** Switch thread only. */
-  void addRule(RuleId id) {
+  public void addRule(RuleId id) {
     toStateThread.execute(() -> {
       pendingIds.add(id);
       if (!isSearching) {

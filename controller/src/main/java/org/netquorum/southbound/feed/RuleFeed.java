@@ -1,4 +1,4 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.feed;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +31,10 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.RuleId;
+import org.netquorum.southbound.rules.EntryPriority;
+import org.netquorum.southbound.rules.HopRule;
+import org.netquorum.southbound.rules.ReturnGuard;
+import org.netquorum.southbound.rules.RuleTable;
 import org.netquorum.southbound.session.FencingReads;
 import org.netquorum.southbound.session.OwnedSwitches;
 import org.netquorum.southbound.session.Takeover;
@@ -52,7 +56,7 @@ public final class RuleFeed implements ReservationTable.Listener {
   private final OwnedSwitches switches;
   private final Runnable inventoryListener;
   private final Int2LongOpenHashMap epochs = new Int2LongOpenHashMap();
-  private final TableRotation rotation;
+  private final RuleTableCache rotation;
   private final HopRuleFeed hops;
   private final RemovedLinkFeed removedLinks;
 
@@ -94,7 +98,7 @@ public final class RuleFeed implements ReservationTable.Listener {
     this.inventoryListener = inventoryListener;
     hops = new HopRuleFeed(log, reservations, owners, toSwitchThread, switches);
     removedLinks = new RemovedLinkFeed(reservations, owned, toSwitchThread, switches);
-    rotation = new TableRotation(budget, this::loadTable, this::unloadTable);
+    rotation = new RuleTableCache(budget, this::loadTable, this::unloadTable);
   }
 
   public void start() {

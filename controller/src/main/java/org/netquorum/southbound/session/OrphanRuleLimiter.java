@@ -1,13 +1,13 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.session;
 
 import java.util.function.LongSupplier;
 
 /** Bounds the listed hop rules that no table expects, over all switches. Switch thread only. */
-public final class SurplusRuleLimiter {
+public final class OrphanRuleLimiter {
   private final LongSupplier maxRuleCount;
   private long ruleCount;
 
-  public SurplusRuleLimiter(LongSupplier maxRuleCount) {
+  public OrphanRuleLimiter(LongSupplier maxRuleCount) {
     this.maxRuleCount = maxRuleCount;
   }
 

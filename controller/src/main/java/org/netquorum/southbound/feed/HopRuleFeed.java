@@ -1,4 +1,4 @@
-package org.netquorum.southbound.rules;
+package org.netquorum.southbound.feed;
 
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +12,9 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.southbound.confirmation.DecisionPosition;
 import org.netquorum.southbound.confirmation.RuleId;
+import org.netquorum.southbound.rules.EntryPriority;
+import org.netquorum.southbound.rules.HopRule;
+import org.netquorum.southbound.rules.Subscription;
 import org.netquorum.southbound.session.OwnedSwitches;
 
 /**
