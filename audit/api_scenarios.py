@@ -6,7 +6,7 @@ import itertools
 import time
 import uuid
 
-from client import get_time, wait_until
+from harness.waiting import get_time, wait_until
 from probes import map_concurrently
 
 
@@ -14,15 +14,25 @@ def write_until_decided(scenarios, ids, op, reservation_id, request, **fields):
     """Repeats a write on the controllers `ids`, with one request_id, until it succeeds."""
     request = {**request, "request_id": scenarios.generator.randrange(1, 2**64)}
     urls = scenarios.cluster.get_urls(ids)
-    has_succeeded = wait_until(lambda: any(scenarios.recorder.call_reservation(
-        op, url, reservation_id, request, **fields)["outcome"] == "OK" for url in urls), 60)
+    has_succeeded = wait_until(
+        lambda: any(
+            scenarios.recorder.call_reservation(op, url, reservation_id, request, **fields)["outcome"] == "OK"
+            for url in urls
+        ),
+        60,
+    )
     scenarios.recorder.record_expectation(f"a majority completes the {op} of {reservation_id}", has_succeeded, True)
 
 
 def create_request(cluster, bandwidth_mbps):
     link = cluster.topology["links"][0]
-    return {"source": link["source"], "destination": link["target"], "bandwidth_mbps": bandwidth_mbps,
-            "max_delay_us": 1_000_000, "wait_for": "COMMITTED"}
+    return {
+        "source": link["source"],
+        "destination": link["target"],
+        "bandwidth_mbps": bandwidth_mbps,
+        "max_delay_us": 1_000_000,
+        "wait_for": "COMMITTED",
+    }
 
 
 def abandon_writes(scenarios):
@@ -31,8 +41,10 @@ def abandon_writes(scenarios):
     for fault, repair in (("pause", "resume"), ("partition", "heal")):
         target = scenarios.pick_minority()[:1]
         others, url = scenarios.list_others(target), cluster.get_urls(target)[0]
-        writes = [(op, url, f"abandoned-{scenarios.generator.getrandbits(32)}", request)
-                  for op, request in [("resize", {"bandwidth_mbps": 1}), ("release", {})] * 3]
+        writes = [
+            (op, url, f"abandoned-{scenarios.generator.getrandbits(32)}", request)
+            for op, request in [("resize", {"bandwidth_mbps": 1}), ("release", {})] * 3
+        ]
         for _, _, reservation_id, _ in writes:
             write_until_decided(scenarios, others, "reserve", reservation_id, create_request(cluster, 3))
         scenarios.pin_quorums(others, scenarios.majority)
@@ -40,8 +52,9 @@ def abandon_writes(scenarios):
         map_concurrently(lambda write: recorder.call_reservation(*write, timeout_seconds=0.6, abandoned=True), writes)
         # A resize to 3 leaves the bandwidth as it is, and must still prevail.
         for (_, _, reservation_id, _), bandwidth_mbps in zip(writes, [2, 2, 2, 2, 3, 3]):
-            write_until_decided(scenarios, others, "resize", reservation_id,
-                                {"bandwidth_mbps": bandwidth_mbps, "wait_for": "COMMITTED"})
+            write_until_decided(
+                scenarios, others, "resize", reservation_id, {"bandwidth_mbps": bandwidth_mbps, "wait_for": "COMMITTED"}
+            )
         scenarios.inject_fault(repair, target, 1)
         scenarios.expect_readiness(f"after the {fault}")
         for _, _, reservation_id, _ in writes:
@@ -57,8 +70,19 @@ def partition_views(scenarios):
     node = {"id": f"added-{dpid}", "dpid": dpid, "region": "region0"}
     scenarios.inject_fault("partition", ids)
     scenarios.lower_quorums_without(ids)
-    recorder.record_expectation("the majority adds a switch", wait_until(lambda: recorder.send_request(
-        "load_inventory", majority_url, "PUT", "/v1/inventory", {"nodes": [node]})["outcome"] == "OK", 30), True)
+    recorder.record_expectation(
+        "the majority adds a switch",
+        wait_until(
+            lambda: (
+                recorder.send_request("load_inventory", majority_url, "PUT", "/v1/inventory", {"nodes": [node]})[
+                    "outcome"
+                ]
+                == "OK"
+            ),
+            30,
+        ),
+        True,
+    )
     start = get_time()
     observe_outage(scenarios, [majority_url, *minority_urls])
     for url in minority_urls:
@@ -77,7 +101,9 @@ def observe_outage(scenarios, urls):
     def read_link(cookies):
         query, session = {"switch": link["source"], "partial": True}, uuid.uuid4().hex
         for url in itertools.takewhile(lambda _: not outage.done(), itertools.cycle(urls)):
-            read = scenarios.recorder.read_path("topology", url, "/v1/topology", query, cookies=cookies, session=session)
+            read = scenarios.recorder.read_path(
+                "topology", url, "/v1/topology", query, cookies=cookies, session=session
+            )
             if cookies is None and read["outcome"] == "OK":
                 query = {**query, "session_token": read["reply"]["session_token"]}
             time.sleep(0.002)

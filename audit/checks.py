@@ -5,24 +5,44 @@ import collections
 import itertools
 
 import linearizability
-import network
 import watches
+from harness.topology import get_direction, index_directions
+from paths import find_minimum_delay, list_path_directions, list_paths, sum_bookings
 
 WRITES = ("reserve", "resize", "release")
 MAX_AGE_MS = 500
 # After this wait for a confirmation, a call may show freed bandwidth as retiring (docs/guarantees.md).
 RELEASE_TIMEOUT_SECONDS = 1
 HTTP_STATUSES = {
-    "INVALID_ARGUMENT": (400, 405, 413), "NOT_FOUND": (404,), "ALREADY_EXISTS": (409,),
-    "NO_PATH": (409,), "NO_CAPACITY": (409,), "OVERLOADED": (429,), "NO_QUORUM": (503,),
-    "STALE_VIEW": (503,), "OUTCOME_UNKNOWN": (504,), "REVISION_MISMATCH": (409,), "UNAUTHENTICATED": (401,),
-    "STALE_FENCE": (409,), "MATCH_CONFLICT": (409,)}
+    "INVALID_ARGUMENT": (400, 405, 413),
+    "NOT_FOUND": (404,),
+    "ALREADY_EXISTS": (409,),
+    "NO_PATH": (409,),
+    "NO_CAPACITY": (409,),
+    "OVERLOADED": (429,),
+    "NO_QUORUM": (503,),
+    "STALE_VIEW": (503,),
+    "OUTCOME_UNKNOWN": (504,),
+    "REVISION_MISMATCH": (409,),
+    "UNAUTHENTICATED": (401,),
+    "STALE_FENCE": (409,),
+    "MATCH_CONFLICT": (409,),
+}
 GRPC_STATUSES = {
-    "INVALID_ARGUMENT": "INVALID_ARGUMENT", "NOT_FOUND": "NOT_FOUND", "ALREADY_EXISTS": "ALREADY_EXISTS",
-    "NO_PATH": "FAILED_PRECONDITION", "NO_CAPACITY": "FAILED_PRECONDITION", "OVERLOADED": "RESOURCE_EXHAUSTED",
-    "NO_QUORUM": "UNAVAILABLE", "STALE_VIEW": "UNAVAILABLE", "OUTCOME_UNKNOWN": "DEADLINE_EXCEEDED",
-    "REVISION_MISMATCH": "FAILED_PRECONDITION", "UNAUTHENTICATED": "UNAUTHENTICATED", "STALE_FENCE": "ABORTED",
-    "MATCH_CONFLICT": "FAILED_PRECONDITION"}
+    "INVALID_ARGUMENT": "INVALID_ARGUMENT",
+    "NOT_FOUND": "NOT_FOUND",
+    "ALREADY_EXISTS": "ALREADY_EXISTS",
+    "NO_PATH": "FAILED_PRECONDITION",
+    "NO_CAPACITY": "FAILED_PRECONDITION",
+    "OVERLOADED": "RESOURCE_EXHAUSTED",
+    "NO_QUORUM": "UNAVAILABLE",
+    "STALE_VIEW": "UNAVAILABLE",
+    "OUTCOME_UNKNOWN": "DEADLINE_EXCEEDED",
+    "REVISION_MISMATCH": "FAILED_PRECONDITION",
+    "UNAUTHENTICATED": "UNAUTHENTICATED",
+    "STALE_FENCE": "ABORTED",
+    "MATCH_CONFLICT": "FAILED_PRECONDITION",
+}
 OWNER_OBSERVATIONS = ("owner", "owner_change", "master")
 CHECKS = {}
 
@@ -58,8 +78,9 @@ def is_within(event, interval):
 
 def group_operations(events):
     """Returns the requests on each reservation id, whatever their outcomes."""
-    return group_events(merge_attempts([event for event in events if event["op"] in (*WRITES, "get")]),
-                        lambda event: event["id"])
+    return group_events(
+        merge_attempts([event for event in events if event["op"] in (*WRITES, "get")]), lambda event: event["id"]
+    )
 
 
 def is_exclusive_write(event):
@@ -77,8 +98,12 @@ def merge_attempts(events):
     """
     operations = list(itertools.filterfalse(is_exclusive_write, events))
     for attempts in group_attempts(events):
-        attempts = [each for each in attempts if not each.get("repeated") and each["outcome"] in (
-            *linearizability.DECISIVE_OUTCOMES, *linearizability.UNKNOWN_OUTCOMES)]
+        attempts = [
+            each
+            for each in attempts
+            if not each.get("repeated")
+            and each["outcome"] in (*linearizability.DECISIVE_OUTCOMES, *linearizability.UNKNOWN_OUTCOMES)
+        ]
         operations += [{**last, "start": attempts[0]["start"]} for last in attempts[-1:]]
     return operations
 
@@ -88,19 +113,20 @@ def get_version(reservation):
 
 
 def get_directions(events):
-    return network.index_directions(select_events(events, "inventory")[0]["reply"])
+    return index_directions(select_events(events, "inventory")[0]["reply"])
 
 
 def compare_listings(events, listings):
     """A reservation marked `permanent` is never changed, so every later listing must hold it."""
     writes = [event for event in select_events(events, "reserve") if event.get("permanent")]
     for listing in listings:
-        values = {each["id"]: linearizability.get_value(each)
-                  for each in listing["reply"]["reservations"]}
+        values = {each["id"]: linearizability.get_value(each) for each in listing["reply"]["reservations"]}
         for write in writes:
             if write["end"] < listing["start"]:
-                yield (values.get(write["id"]) == linearizability.get_value(write["request"]),
-                       {"missing": write, "listing_start": listing["start"]})
+                yield (
+                    values.get(write["id"]) == linearizability.get_value(write["request"]),
+                    {"missing": write, "listing_start": listing["start"]},
+                )
 
 
 @register_check("P1 acknowledged reservations survive")
@@ -129,14 +155,23 @@ def check_leaders(events):
 
 @register_check("P2 each reservation id is linearizable")
 def check_linearizability(events):
-    finals = [(listing, {each["id"]: each for each in listing["reply"]["reservations"]})
-              for listing in select_events(events, "listing") if listing.get("final")]
+    finals = [
+        (listing, {each["id"]: each for each in listing["reply"]["reservations"]})
+        for listing in select_events(events, "listing")
+        if listing.get("final")
+    ]
     for group in group_operations(events):
         reservation_id = group[0]["id"]
         for listing, contents in finals:
-            group.append({**listing, "op": "get", "id": reservation_id,
-                          "reply": contents.get(reservation_id),
-                          "outcome": "OK" if reservation_id in contents else "NOT_FOUND"})
+            group.append(
+                {
+                    **listing,
+                    "op": "get",
+                    "id": reservation_id,
+                    "reply": contents.get(reservation_id),
+                    "outcome": "OK" if reservation_id in contents else "NOT_FOUND",
+                }
+            )
         violation = linearizability.find_violation(group)
         for event in group:
             yield event is not violation, event
@@ -145,11 +180,17 @@ def check_linearizability(events):
 @register_check("P2 revisions and INSTALLED never go backwards")
 def check_revisions(events):
     replies = select_events(events, "reserve", "resize", "get")
-    replies += [{**page, "id": reservation["id"], "reply": reservation}
-                for page in select_events(events, "page", "full_state") for reservation in page["reply"]["reservations"]]
+    replies += [
+        {**page, "id": reservation["id"], "reply": reservation}
+        for page in select_events(events, "page", "full_state")
+        for reservation in page["reply"]["reservations"]
+    ]
     # A running watch may lag behind a reply, but no later call may lag behind the watch.
-    replies += [{**message, "start": 0, "id": reservation["id"], "reply": reservation}
-                for message in select_events(events, "watch") for reservation in message["reply"]["changed"]]
+    replies += [
+        {**message, "start": 0, "id": reservation["id"], "reply": reservation}
+        for message in select_events(events, "watch")
+        for reservation in message["reply"]["changed"]
+    ]
     for group in group_events(replies, lambda event: event["id"]):
         for earlier, later in pair_with_maximum(group, lambda event: get_version(event["reply"])):
             yield get_version(earlier["reply"]) <= get_version(later["reply"]), [earlier, later]
@@ -179,7 +220,7 @@ def check_capacity(events):
             reserved, retiring = link["reserved_mbps"], link["retiring_mbps"]
             yield min(reserved, retiring) >= 0 and reserved + retiring <= link["capacity_mbps"], link
     for event in select_events(events, "page"):
-        for direction, booked in network.sum_bookings(event["reply"]["reservations"]).items():
+        for direction, booked in sum_bookings(event["reply"]["reservations"]).items():
             if direction in directions:
                 yield booked <= directions[direction]["capacity_mbps"], [direction, booked]
 
@@ -220,7 +261,7 @@ def list_link_observations(events):
             changes[tuple(direction)].append(event)
     for read in select_events(events, "topology"):
         for link in read["reply"]["links"]:
-            direction = network.get_direction(link)
+            direction = get_direction(link)
             if link["state"] in ("UP", "DOWN") and direction in changes:
                 yield read, direction, link["state"] == "UP", changes[direction]
 
@@ -240,8 +281,9 @@ def check_paused_switch_ages(events):
     for pause in select_events(events, "switch_pause"):
         for read in reads:
             if is_within(read, pause) and any(
-                    link["state"] == "UP" and pause["switch"] in (link["source"], link["target"])
-                    for link in read["reply"]["links"]):
+                link["state"] == "UP" and pause["switch"] in (link["source"], link["target"])
+                for link in read["reply"]["links"]
+            ):
                 yield read["reply"]["age_ms"] >= 1000 * (read["start"] - pause["start"]), [pause, read]
 
 
@@ -260,7 +302,7 @@ def check_sessions(events):
     byte_counts = {}
     for read in select_events(events, "load") if changes else []:
         for link in read["reply"]["links"]:
-            key = read["session"], network.get_direction(link)
+            key = read["session"], get_direction(link)
             if link["source"] not in failed_switches:
                 yield link["transmitted_bytes"] >= byte_counts.get(key, 0), [key, read]
                 byte_counts[key] = link["transmitted_bytes"]
@@ -289,8 +331,11 @@ def check_minority_owners(events):
     observations = [event for event in events if event["op"] in OWNER_OBSERVATIONS]
     # A majority that is paused or restarting may not show an owner that was committed before the partition.
     for interval in [each for each in select_events(events, "minority") if not each.get("is_majority_faulty")]:
-        committed = [event["reply"] for event in observations if event["outcome"] == "OK"
-                     and event["url"] not in interval["urls"] and event["end"] < interval["end"]]
+        committed = [
+            event["reply"]
+            for event in observations
+            if event["outcome"] == "OK" and event["url"] not in interval["urls"] and event["end"] < interval["end"]
+        ]
         for event in observations:
             if event["url"] in interval["urls"] and is_within(event, interval):
                 yield event["outcome"] != "OK" or event["reply"] in committed, event
@@ -300,8 +345,11 @@ def check_minority_owners(events):
 def check_catch_up(events):
     listings = select_events(events, "listing")
     for restart in select_events(events, "rollback"):
-        later = [listing for listing in listings
-                 if listing.get("url") == restart["url"] and listing["start"] > restart["start"]]
+        later = [
+            listing
+            for listing in listings
+            if listing.get("url") == restart["url"] and listing["start"] > restart["start"]
+        ]
         yield from compare_listings(events, later[:3])
 
 
@@ -309,8 +357,13 @@ def check_catch_up(events):
 def check_abandoned_writes(events):
     """An `abandoned` write waited on a paused or cut-off controller until a later write had completed."""
     ids = {event["id"] for event in events if event.get("abandoned")}
-    return check_linearizability([event for event in events if not event.get("abandoned")
-                                  and (event["op"] == "listing" or event.get("id") in ids)])
+    return check_linearizability(
+        [
+            event
+            for event in events
+            if not event.get("abandoned") and (event["op"] == "listing" or event.get("id") in ids)
+        ]
+    )
 
 
 @register_check("API a reserve with a definite error never appears")
@@ -336,8 +389,10 @@ def check_repeated_writes(events):
                 yield event["outcome"] in ("OK", "NOT_FOUND"), [original, event]
                 continue
             is_late = event["end"] - original["first_start"] >= RELEASE_TIMEOUT_SECONDS
-            yield event["outcome"] == "OK" and (
-                is_late or event["reply"]["confirmed"] >= original["reply"]["confirmed"]), [original, event]
+            yield (
+                event["outcome"] == "OK" and (is_late or event["reply"]["confirmed"] >= original["reply"]["confirmed"]),
+                [original, event],
+            )
 
 
 @register_check("API the only writer of an id gets no REVISION_MISMATCH")
@@ -345,8 +400,11 @@ def check_exclusive_revisions(events):
     """No exclusive link fails, so only the conversion of a path to segments changes a revision between two writes."""
     for write in filter(is_exclusive_write, events):
         if write["request"].get("expected_revision") and write["outcome"] in linearizability.DECISIVE_OUTCOMES:
-            later_causes = {cause for revision, _, cause in write.get("history", [])
-                            if revision > write["request"]["expected_revision"]}
+            later_causes = {
+                cause
+                for revision, _, cause in write.get("history", [])
+                if revision > write["request"]["expected_revision"]
+            }
             yield write["outcome"] != "REVISION_MISMATCH" or later_causes == {"MAINTENANCE"}, write
 
 
@@ -367,28 +425,47 @@ def check_expected_revisions(events):
                 continue
             equal = [each for each in observations if each["reply"]["revision"] == expected]
             if write["outcome"] == "REVISION_MISMATCH":
-                yield not (any(each["end"] < write["start"] for each in equal)
-                           and any(each["start"] > write["end"] for each in equal)), write
+                yield (
+                    not (
+                        any(each["end"] < write["start"] for each in equal)
+                        and any(each["start"] > write["end"] for each in equal)
+                    ),
+                    write,
+                )
             elif write["outcome"] == "OK":
                 yield winners.setdefault(expected, write) is write, [winners[expected], write]
                 successors = [each["reply"] for each in observations if each["reply"]["revision"] > expected]
                 if write["op"] == "resize":
                     # A restoration may add revisions between the resize and its reply.
-                    yield write["reply"]["revision"] > expected and all(
-                        each["bandwidth_mbps"] == write["request"]["bandwidth_mbps"]
-                        for each in successors if each["revision"] <= write["reply"]["revision"]), write
+                    yield (
+                        write["reply"]["revision"] > expected
+                        and all(
+                            each["bandwidth_mbps"] == write["request"]["bandwidth_mbps"]
+                            for each in successors
+                            if each["revision"] <= write["reply"]["revision"]
+                        ),
+                        write,
+                    )
                 else:
                     identities = {each["reply"]["max_delay_us"] for each in equal}
                     yield not any(each["max_delay_us"] in identities for each in successors), write
-                yield not any(each["reply"]["revision"] > expected and each["end"] < write["start"]
-                              for each in observations), write
+                yield (
+                    not any(
+                        each["reply"]["revision"] > expected and each["end"] < write["start"] for each in observations
+                    ),
+                    write,
+                )
 
 
 @register_check("API a cancelled reserve has no effect")
 def check_cancellations(events):
     """Needs ids whose reserves all have the cancelled request_id."""
-    final_ids = {each["id"] for listing in select_events(events, "listing") if listing.get("final")
-                 for each in listing["reply"]["reservations"]}
+    final_ids = {
+        each["id"]
+        for listing in select_events(events, "listing")
+        if listing.get("final")
+        for each in listing["reply"]["reservations"]
+    }
     for group in group_operations(events):
         for release in group:
             if release["request"].get("cancel_request_id") and release["outcome"] in ("OK", "NOT_FOUND"):
@@ -407,11 +484,20 @@ def check_refused_reserves(events):
             if reserve["op"] == "reserve" and reserve["outcome"] == "NOT_FOUND":
                 request_id = reserve["request"].get("request_id", 0)
                 earlier = [each for each in group if each["start"] < reserve["end"]]
-                is_cancelled = any(each["request"].get("cancel_request_id") == request_id
-                                   and each["outcome"] in (*possible_outcomes, "NOT_FOUND") for each in earlier)
+                is_cancelled = any(
+                    each["request"].get("cancel_request_id") == request_id
+                    and each["outcome"] in (*possible_outcomes, "NOT_FOUND")
+                    for each in earlier
+                )
                 writes = [each for each in earlier if each["outcome"] in possible_outcomes]
-                yield is_cancelled or (any(each["request"].get("request_id") == request_id for each in writes)
-                                       and any(each["op"] == "release" for each in writes)), reserve
+                yield (
+                    is_cancelled
+                    or (
+                        any(each["request"].get("request_id") == request_id for each in writes)
+                        and any(each["op"] == "release" for each in writes)
+                    ),
+                    reserve,
+                )
 
 
 @register_check("API a revoked token is refused")
@@ -440,8 +526,11 @@ def check_watch_gaps(events):
                 checked_count = 0
                 included = included + [each["reply"] for each in reserves if each["end"] < event["stream_start"]]
             highest_revision = max([highest_revision, *(each["revision"] for each in included)])
-            while (event["reply"]["resume_index"] and checked_count < len(writes)
-                   and writes[checked_count]["revision"] <= highest_revision):
+            while (
+                event["reply"]["resume_index"]
+                and checked_count < len(writes)
+                and writes[checked_count]["revision"] <= highest_revision
+            ):
                 yield writes[checked_count]["id"] in reservations, [writes[checked_count], event["url"], event["end"]]
                 checked_count += 1
 
@@ -469,19 +558,27 @@ def check_watch_order(events):
 def check_paths(events):
     directions = get_directions(events)
     for event in select_events(events, "reserve", "resize", "get"):
-        for reply in network.list_paths(event["reply"]):
+        for reply in list_paths(event["reply"]):
             path = reply["path"]
             if reply["state"] == "DOWN":
                 yield not path, event
                 continue
-            links = [directions.get(each) for each in network.list_path_directions(reply)]
+            links = [directions.get(each) for each in list_path_directions(reply)]
             switches = [hop["switch"] for hop in path]
-            yield (bool(links) and None not in links and len(set(switches)) == len(switches)
-                   and (switches[0], switches[-1]) == (reply["source"], reply["destination"])
-                   and all((link["target"], link["target_port"]) == (hop["switch"], hop["in_port"])
-                           for link, hop in zip(links, path[1:]))
-                   and sum(link["delay_us"] for link in links) == reply["delay_us"]
-                   <= reply["max_delay_us"]), event
+            yield (
+                (
+                    bool(links)
+                    and None not in links
+                    and len(set(switches)) == len(switches)
+                    and (switches[0], switches[-1]) == (reply["source"], reply["destination"])
+                    and all(
+                        (link["target"], link["target_port"]) == (hop["switch"], hop["in_port"])
+                        for link, hop in zip(links, path[1:])
+                    )
+                    and sum(link["delay_us"] for link in links) == reply["delay_us"] <= reply["max_delay_us"]
+                ),
+                event,
+            )
 
 
 @register_check("API a standby path shares no link or transit switch")
@@ -489,8 +586,13 @@ def check_standby_paths(events):
     for event in select_events(events, "reserve", "resize", "get"):
         path, standby = event["reply"]["path"], event["reply"].get("standby_path")
         if path and standby:
-            yield (path[0]["out_port"] != standby[0]["out_port"]
-                   and not {hop["switch"] for hop in path[1:-1]} & {hop["switch"] for hop in standby}), event
+            yield (
+                (
+                    path[0]["out_port"] != standby[0]["out_port"]
+                    and not {hop["switch"] for hop in path[1:-1]} & {hop["switch"] for hop in standby}
+                ),
+                event,
+            )
 
 
 @register_check("API NO_PATH means that no path meets the bound")
@@ -500,15 +602,28 @@ def check_no_path(events):
     # Without fault records, any link may have been down.
     for event in events if changes else []:
         # A protected reserve needs two paths.
-        if event["op"] == "reserve" and event["outcome"] == "NO_PATH" and event["request"].get("protection") != "STANDBY":
+        if (
+            event["op"] == "reserve"
+            and event["outcome"] == "NO_PATH"
+            and event["request"].get("protection") != "STANDBY"
+        ):
             # A failure excuses a refusal until the view has aged out and damping has ended.
-            excluded = {tuple(direction) for down, up in zip(changes[::2], changes[1::2])
-                        if down["start"] < event["end"] and event["start"] < up["end"] + 9
-                        for direction in down["directions"]}
+            excluded = {
+                tuple(direction)
+                for down, up in zip(changes[::2], changes[1::2])
+                if down["start"] < event["end"] and event["start"] < up["end"] + 9
+                for direction in down["directions"]
+            }
             request = event["request"]
-            yield network.find_minimum_delay(
-                [link for key, link in directions.items() if key not in excluded],
-                request["source"], request["destination"]) > request["max_delay_us"], event
+            yield (
+                find_minimum_delay(
+                    [link for key, link in directions.items() if key not in excluded],
+                    request["source"],
+                    request["destination"],
+                )
+                > request["max_delay_us"],
+                event,
+            )
 
 
 @register_check("API a listing has each permanent reservation once")

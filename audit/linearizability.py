@@ -67,8 +67,11 @@ def order_operation(configurations, events, pending, target_index):
     queue = [(*key, used) for key, used_sets in configurations.items() for used in used_sets]
     visited, results = {}, {}
     for state, ordered, used in queue:
-        ordered |= {index for index in pending - ordered if is_read_only(events[index])
-                    and apply_operation(state, events[index]) != ILLEGAL}
+        ordered |= {
+            index
+            for index in pending - ordered
+            if is_read_only(events[index]) and apply_operation(state, events[index]) != ILLEGAL
+        }
         if target_index in ordered:
             add_minimal_set(results.setdefault((state, ordered - {target_index}), []), used)
         elif add_minimal_set(visited.setdefault((state, ordered), []), used):
@@ -84,8 +87,7 @@ def order_operation(configurations, events, pending, target_index):
 
 
 def is_read_only(event):
-    return event["outcome"] not in UNKNOWN_OUTCOMES and (
-        event["op"] == "get" or event["outcome"] != "OK")
+    return event["outcome"] not in UNKNOWN_OUTCOMES and (event["op"] == "get" or event["outcome"] != "OK")
 
 
 def add_minimal_set(sets, candidate):

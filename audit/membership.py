@@ -4,7 +4,7 @@ import concurrent.futures
 import contextlib
 import time
 
-from client import get_time, wait_until
+from harness.waiting import get_time, wait_until
 
 
 def change_members(scenarios):
@@ -44,7 +44,7 @@ def change_members(scenarios):
 def start_new_controller(cluster, recorder):
     """Starts a controller with an empty disk, as docs/operations.md describes; the clients use it at once."""
     controller_id = cluster.create_controller()
-    url, = cluster.get_urls([controller_id])
+    (url,) = cluster.get_urls([controller_id])
     recorder.record_event("rollback", url=url)
     cluster.inject_fault(recorder, "restart", [controller_id])
     recorder.urls.append(url)
@@ -59,10 +59,13 @@ def stop_controller(cluster, recorder, controller_id):
 @contextlib.contextmanager
 def run_new_controller(cluster, recorder):
     controller_id = start_new_controller(cluster, recorder)
-    url, = cluster.get_urls([controller_id])
+    (url,) = cluster.get_urls([controller_id])
     wait_until(lambda: recorder.read_path("health", url, "/healthz")["outcome"] == "OK", 60)
-    recorder.record_expectation("a controller that was not added answers no listing",
-                                recorder.list_reservations(lambda: url, 10000, url=url), None)
+    recorder.record_expectation(
+        "a controller that was not added answers no listing",
+        recorder.list_reservations(lambda: url, 10000, url=url),
+        None,
+    )
     yield controller_id, url
     stop_controller(cluster, recorder, controller_id)
 
@@ -82,10 +85,12 @@ def repeat_command(cluster, recorder, *arguments, first_result=None):
         may_have_succeeded = any("OUTCOME_UNKNOWN" in each.stderr for each in results)
         results.append(cluster.run_command(*arguments, check=False))
         return results[-1].returncode == 0 or (
-            arguments[0] == "remove-controller" and may_have_succeeded and "NOT_FOUND" in results[-1].stderr)
+            arguments[0] == "remove-controller" and may_have_succeeded and "NOT_FOUND" in results[-1].stderr
+        )
 
     recorder.record_expectation(
-        f"{arguments[0]} succeeds", wait_until(run_once, 60), True, [each.stderr for each in results])
+        f"{arguments[0]} succeeds", wait_until(run_once, 60), True, [each.stderr for each in results]
+    )
 
 
 def add_controller(cluster, recorder, controller_id):
@@ -96,7 +101,8 @@ def remove_controller(cluster, recorder, controller_id, url):
     """The removed controller keeps running and getting requests; like a minority, it must decide none."""
     repeat_command(cluster, recorder, "remove-controller", controller_id)
     recorder.record_expectation(
-        "a removed controller is not ready", wait_until(lambda: not is_ready(recorder, url), 30), True)
+        "a removed controller is not ready", wait_until(lambda: not is_ready(recorder, url), 30), True
+    )
     start = get_time()
     time.sleep(2)
     recorder.record_event("minority", start=start, urls=[url])
@@ -109,4 +115,6 @@ def expect_members(recorder, url, expected_ids):
     recorder.record_expectation(
         "a member answers, and lists the members of the last change",
         [bool(listing), sorted(each["id"] for each in status.get("controllers", []))],
-        [True, sorted(expected_ids)], url)
+        [True, sorted(expected_ids)],
+        url,
+    )

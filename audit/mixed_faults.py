@@ -6,7 +6,7 @@ import shutil
 import time
 
 import membership
-from client import get_time, wait_until
+from harness.waiting import get_time, wait_until
 from rollback_scenarios import OBSERVATION_SECONDS
 from scenarios import FaultScenarios
 
@@ -28,8 +28,8 @@ class MixedFaultScenarios(FaultScenarios):
     NAMES = ("revoke_token", "mix_faults")
     USES_TLS = True
 
-    def __init__(self, cluster, recorder, generator):
-        super().__init__(cluster, recorder, generator)
+    def __init__(self, cluster, recorder, generator, fault_table):
+        super().__init__(cluster, recorder, generator, fault_table)
         self.initial_ids = list(self.ids)
         self.removed_ids = []
         # {index of a membership record: {member id: copy of its disk at that time}}
@@ -37,8 +37,9 @@ class MixedFaultScenarios(FaultScenarios):
 
     def run_until(self, deadline, names):
         """Only the mix is repeated, since a token can be revoked once."""
-        has_recovered = all(FaultScenarios.run_until(self, deadline if name == "mix_faults" else 0, [name])
-                            for name in names)
+        has_recovered = all(
+            FaultScenarios.run_until(self, deadline if name == "mix_faults" else 0, [name]) for name in names
+        )
         for controller_id in self.removed_ids:
             membership.stop_controller(self.cluster, self.recorder, controller_id)
         return has_recovered
@@ -51,11 +52,14 @@ class MixedFaultScenarios(FaultScenarios):
 
         def expect_outcome(ids, expected):
             def read_outcomes():
-                return {self.recorder.read_path("status", each, "/v1/status", token=secret, token_name=name)["outcome"]
-                        for each in self.cluster.get_urls(ids)}
+                return {
+                    self.recorder.read_path("status", each, "/v1/status", token=secret, token_name=name)["outcome"]
+                    for each in self.cluster.get_urls(ids)
+                }
 
             self.recorder.record_expectation(
-                f"the token gets {expected}", wait_until(lambda: read_outcomes() == {expected}, 60), True, ids)
+                f"the token gets {expected}", wait_until(lambda: read_outcomes() == {expected}, 60), True, ids
+            )
 
         expect_outcome(self.ids, "OK")
         ids = self.pick_minority()
@@ -129,10 +133,20 @@ class FaultRound:
         self.partition_start = 0
 
     def inject_random_fault(self):
-        inject = self.generator.choice([
-            self.roll_back_disks, self.roll_back_disks, self.roll_back_disks, self.restart_processes,
-            self.restart_processes, self.kill_processes, self.pause_processes, self.hang_disks,
-            self.start_partition, self.start_partition])
+        inject = self.generator.choice(
+            [
+                self.roll_back_disks,
+                self.roll_back_disks,
+                self.roll_back_disks,
+                self.restart_processes,
+                self.restart_processes,
+                self.kill_processes,
+                self.pause_processes,
+                self.hang_disks,
+                self.start_partition,
+                self.start_partition,
+            ]
+        )
         ids = self.generator.sample(self.ids, self.generator.choice([1, 1, 2, len(self.ids) // 2 + 1]))
         print(f"    {inject.__name__} {' '.join(ids)}", flush=True)
         inject(ids)
@@ -160,7 +174,7 @@ class FaultRound:
     def hang_disks(self, ids):
         self.scenarios.recorder.record_event("fault", fault="hang-disk", ids=ids)
         for controller_id in set(ids) - self.dead_ids:
-            self.hung_processes.append(self.cluster.get_process_faults(controller_id))
+            self.hung_processes.append(self.scenarios.get_process_faults(controller_id))
             self.hung_processes[-1].is_disk_hung = 1
 
     def start_partition(self, ids):
@@ -174,7 +188,8 @@ class FaultRound:
         for side in (self.isolated_ids, set(self.ids) - self.isolated_ids):
             if side and all(2 * len(side & members) <= len(members) for members in self.member_sets):
                 self.scenarios.recorder.record_event(
-                    "minority", start=self.partition_start, urls=self.cluster.get_urls(side), is_majority_faulty=True)
+                    "minority", start=self.partition_start, urls=self.cluster.get_urls(side), is_majority_faulty=True
+                )
         self.scenarios.inject_fault("heal")
         self.isolated_ids = set()
 
@@ -195,8 +210,10 @@ class FaultRound:
             candidates = [each[controller_id] for each in self.scenarios.memberships.values() if controller_id in each]
             disk_copy = disk_copies[controller_id] if disk_copies else self.generator.choice([None, *candidates[-3:]])
             loses_record, fault = self.generator.random() < 0.5, self.generator.choice(["restart", "reboot", "reboot"])
-            if any(2 * len((self.rolled_back_ids | {controller_id}) & members) >= len(members)
-                   for members in self.member_sets):
+            if any(
+                2 * len((self.rolled_back_ids | {controller_id}) & members) >= len(members)
+                for members in self.member_sets
+            ):
                 continue
             self.rolled_back_ids.add(controller_id)
             if disk_copy:
@@ -210,12 +227,15 @@ class FaultRound:
                 if disk_copy and read_record_index(disk_copy):
                     shutil.copy(disk_copy / record.name, record)
             self.scenarios.recorder.record_event(
-                "fault", fault="old-disk" if disk_copy else "empty-disk", ids=[controller_id], loses_record=loses_record)
+                "fault", fault="old-disk" if disk_copy else "empty-disk", ids=[controller_id], loses_record=loses_record
+            )
             self.scenarios.restart_with_rollback([controller_id], fault)
             self.dead_ids.discard(controller_id)
 
     def can_lose_record(self, controller_id):
         """Each majority of an earlier membership must keep a membership record of a later one."""
-        return all(2 * sum(each == controller_id or read_record_index(self.cluster.directory / each) <= index
-                           for each in ids) <= len(ids)
-                   for index, ids in sorted(self.scenarios.memberships.items())[:-1])
+        return all(
+            2 * sum(each == controller_id or read_record_index(self.cluster.directory / each) <= index for each in ids)
+            <= len(ids)
+            for index, ids in sorted(self.scenarios.memberships.items())[:-1]
+        )

@@ -5,7 +5,7 @@ import time
 
 import exclusive_links
 from api_scenarios import create_request
-from client import get_time, wait_until
+from harness.waiting import get_time, wait_until
 from scenarios import FaultScenarios
 
 # Every commit takes at least this long, so a fault or a read often falls between an installation and its confirmation.
@@ -20,23 +20,32 @@ QUEUE_TIMEOUT_SECONDS = 2
 class NoticeScenarios(FaultScenarios):
     """Runs with the clients of exclusive_links.py, for which every controller is an origin."""
 
-    NAMES = ("partition_owner", "partition_owner_and_leader", "kill_owner_and_leader", "pause_owner_and_leader",
-             "transfer_leadership", "overload_origin")
+    NAMES = (
+        "partition_owner",
+        "partition_owner_and_leader",
+        "kill_owner_and_leader",
+        "pause_owner_and_leader",
+        "transfer_leadership",
+        "overload_origin",
+    )
     HAS_EXCLUSIVE_LINKS = True
 
     def set_sync_delay(self, delay_us):
         for controller_id in self.ids:
-            self.cluster.get_process_faults(controller_id).sync_delay_us = delay_us
+            self.get_process_faults(controller_id).sync_delay_us = delay_us
 
     def prepare_fault(self, includes_leader):
         """Delays all syncs. Returns a largest minority that prefers the owners of ingress switches."""
         self.set_sync_delay(SYNC_DELAY_US)
         time.sleep(0.5)
-        owners = {self.recorder.read_owner(self.recorder.urls[0], node["id"])["reply"].get("controller")
-                  for node in self.cluster.topology["nodes"] if node["id"].startswith(exclusive_links.PREFIX)}
+        owners = {
+            self.recorder.read_owner(self.recorder.urls[0], node["id"])["reply"].get("controller")
+            for node in self.cluster.topology["nodes"]
+            if node["id"].startswith(exclusive_links.PREFIX)
+        }
         leader = self.find_leader()
         followers = sorted(self.list_others([leader]), key=lambda each: (each not in owners, self.generator.random()))
-        return ([leader] * includes_leader + followers)[:len(self.ids) - self.majority]
+        return ([leader] * includes_leader + followers)[: len(self.ids) - self.majority]
 
     def partition_controllers(self, ids):
         self.inject_fault("partition", ids, 0.3)
@@ -68,15 +77,18 @@ class NoticeScenarios(FaultScenarios):
         self.set_sync_delay(SYNC_DELAY_US)
         # A drain is refused while a pinned write quorum needs the member.
         self.pin_quorums(self.ids, self.generator.randrange(self.majority, len(self.ids)))
-        url, = self.cluster.get_urls([self.find_leader()])
+        (url,) = self.cluster.get_urls([self.find_leader()])
         for request in ({}, {"cancel": True}):
-            self.recorder.record_expectation(f"the drain request {request} succeeds", wait_until(
-                lambda: self.recorder.call_grpc("drain", url, request)["outcome"] == "OK", 60), True)
+            self.recorder.record_expectation(
+                f"the drain request {request} succeeds",
+                wait_until(lambda: self.recorder.call_grpc("drain", url, request)["outcome"] == "OK", 60),
+                True,
+            )
 
     def overload_origin(self):
         """Sends a burst of reserves to a follower while syncs are slow, and then replaces the leader."""
         leader = self.find_leader()
-        url, = self.cluster.get_urls([self.generator.choice(self.list_others([leader]))])
+        (url,) = self.cluster.get_urls([self.generator.choice(self.list_others([leader]))])
         prefix = f"burst-{self.generator.getrandbits(32)}-"
         ids = [f"{prefix}{index}" for index in range(BURST_CALL_COUNT)]
         self.pin_quorums(self.ids, self.majority)

@@ -2,8 +2,8 @@
 
 import time
 
-import network
-from client import wait_until
+from harness.waiting import wait_until
+from paths import find_minimum_delay, list_path_directions, sum_bookings
 
 ALTERNATIVE_SPARE_FRACTION = 0.02  # "Races" in docs/architecture.md
 
@@ -37,7 +37,8 @@ class PathOracle:
                 self.oldest_state_indexes[url] = len(self.states) - 1
             if reservation_id in self.held and self.generator.random() < 0.4:
                 self.probes.expect_equal(
-                    "release", self.recorder.call_reservation("release", url, reservation_id)["outcome"], "OK")
+                    "release", self.recorder.call_reservation("release", url, reservation_id)["outcome"], "OK"
+                )
                 del self.held[reservation_id]
             else:
                 self.check_write(reservation_id, url)
@@ -56,7 +57,9 @@ class PathOracle:
         `written` has the replies of successful writes that `held` lacks.
         """
         url = self.recorder.urls[0]
-        events = self.recorder.read_path("events", url, "/v1/events", {"cause": "REOPTIMIZATION", "page_size": 1000})["reply"]["events"]
+        events = self.recorder.read_path("events", url, "/v1/events", {"cause": "REOPTIMIZATION", "page_size": 1000})[
+            "reply"
+        ]["events"]
         if len(events) == self.known_return_count:
             return False
         self.known_return_count = len(events)
@@ -69,8 +72,11 @@ class PathOracle:
             return all(each["state"] == "INSTALLED" for each in listed)
 
         self.probes.expect_equal("returned paths are installed", wait_until(read_installed_reservations, 60), True)
-        self.probes.expect_equal("a return changes no id or bandwidth",
-                                 {key: each["bandwidth_mbps"] for key, each in self.held.items()}, expected_mbps)
+        self.probes.expect_equal(
+            "a return changes no id or bandwidth",
+            {key: each["bandwidth_mbps"] for key, each in self.held.items()},
+            expected_mbps,
+        )
         self.states.append(list(self.held.values()))
         return True
 
@@ -89,42 +95,62 @@ class PathOracle:
         bookings = {}
         for reservation in {each["id"] for each in state} - {reservation_id}:
             # The old and the new path of a reservation share their bandwidth.
-            versions = [network.sum_bookings([each]) for each in state if each["id"] == reservation]
+            versions = [sum_bookings([each]) for each in state if each["id"] == reservation]
             for key in set().union(*versions):
                 bookings[key] = bookings.get(key, 0) + max(version.get(key, 0) for version in versions)
-        fitting = {key: link for key, link in self.usable.items()
-                   if bookings.get(key, 0) + request["bandwidth_mbps"]
-                   <= link["capacity_mbps"] * (1 - spare_fraction)}
-        if "path" in request and all(key in fitting for key in network.list_path_directions(request)):
+        fitting = {
+            key: link
+            for key, link in self.usable.items()
+            if bookings.get(key, 0) + request["bandwidth_mbps"] <= link["capacity_mbps"] * (1 - spare_fraction)
+        }
+        if "path" in request and all(key in fitting for key in list_path_directions(request)):
             return request["delay_us"]
-        return network.find_minimum_delay(fitting.values(), request["source"], request["destination"])
+        return find_minimum_delay(fitting.values(), request["source"], request["destination"])
 
     def check_write(self, reservation_id, url):
         previous = self.held.get(reservation_id)
         source, destination = self.generator.sample(["s0", "s1", "s4", "s9"], 2)
         bandwidth_mbps = self.generator.choice([250, 500, 1000, 2000])
-        request = {**(previous or {"source": source, "destination": destination,
-                                   "max_delay_us": self.generator.randint(300, 5000)}),
-                   "bandwidth_mbps": bandwidth_mbps}
-        best_us = network.find_minimum_delay(self.usable.values(), request["source"], request["destination"])
-        replica_states = self.states[self.oldest_state_indexes[url]:]
+        request = {
+            **(
+                previous
+                or {"source": source, "destination": destination, "max_delay_us": self.generator.randint(300, 5000)}
+            ),
+            "bandwidth_mbps": bandwidth_mbps,
+        }
+        best_us = find_minimum_delay(self.usable.values(), request["source"], request["destination"])
+        replica_states = self.states[self.oldest_state_indexes[url] :]
         replica_delays = [self.find_fitting_delay(reservation_id, request, state) for state in replica_states]
         fitting_us = replica_delays[-1]
         if min(replica_delays) < fitting_us:  # The replica's best path may be full by now.
-            replica_delays += [self.find_fitting_delay(reservation_id, request, state, ALTERNATIVE_SPARE_FRACTION)
-                               for state in replica_states]
+            replica_delays += [
+                self.find_fitting_delay(reservation_id, request, state, ALTERNATIVE_SPARE_FRACTION)
+                for state in replica_states
+            ]
         if not previous and fitting_us < 5000 and self.generator.random() < 0.3:
             request["max_delay_us"] = fitting_us - self.generator.randrange(2)
-        expected = (["NO_PATH", None, None] if best_us > request["max_delay_us"]
-                    else ["NO_CAPACITY", None, None] if fitting_us > request["max_delay_us"]
-                    else ["OK", "INSTALLED", fitting_us])
+        expected = (
+            ["NO_PATH", None, None]
+            if best_us > request["max_delay_us"]
+            else ["NO_CAPACITY", None, None]
+            if fitting_us > request["max_delay_us"]
+            else ["OK", "INSTALLED", fitting_us]
+        )
         event = self.recorder.call_reservation(
-            "resize" if previous else "reserve", url, reservation_id,
-            {"bandwidth_mbps": bandwidth_mbps} if previous else request)
+            "resize" if previous else "reserve",
+            url,
+            reservation_id,
+            {"bandwidth_mbps": bandwidth_mbps} if previous else request,
+        )
         actual = [event["outcome"], event["reply"].get("state"), event["reply"].get("delay_us")]
-        if actual[0] == expected[0] == "OK" and fitting_us < actual[2] <= request["max_delay_us"] and (
-                actual[2] in replica_delays):
-            print(f"note: delay_us {actual[2]}, not {fitting_us}; the delays that {url} may have found: {replica_delays}")
+        if (
+            actual[0] == expected[0] == "OK"
+            and fitting_us < actual[2] <= request["max_delay_us"]
+            and (actual[2] in replica_delays)
+        ):
+            print(
+                f"note: delay_us {actual[2]}, not {fitting_us}; the delays that {url} may have found: {replica_delays}"
+            )
             expected[2] = actual[2]
         written = [event["reply"]] if event["outcome"] == "OK" else []
         if actual != expected and self.load_returned_paths(*written):

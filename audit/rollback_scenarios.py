@@ -4,13 +4,17 @@ import time
 
 import api_scenarios
 import membership
-from client import get_time, wait_until
+from harness.waiting import get_time, wait_until
 from scenarios import FaultScenarios
 
 # Longer than the discovery of peers and an election take.
 OBSERVATION_SECONDS = 5
-INITIAL_SIZES = {"clone_follower": 3, "revive_old_membership": 3, "restart_bare_majority": 7,
-                 "roll_back_added_members": 7}
+INITIAL_SIZES = {
+    "clone_follower": 3,
+    "revive_old_membership": 3,
+    "restart_bare_majority": 7,
+    "roll_back_added_members": 7,
+}
 
 
 class RollbackScenarios(FaultScenarios):
@@ -35,13 +39,25 @@ class RollbackScenarios(FaultScenarios):
         return new_ids
 
     def reserve_permanently(self, ids):
-        api_scenarios.write_until_decided(self, ids, "reserve", f"members-{len(self.ids)}",
-                                          api_scenarios.create_request(self.cluster, 1), permanent=True)
+        api_scenarios.write_until_decided(
+            self,
+            ids,
+            "reserve",
+            f"members-{len(self.ids)}",
+            api_scenarios.create_request(self.cluster, 1),
+            permanent=True,
+        )
 
     def observe_controllers(self, urls):
         """Waits for the processes at `urls` to start, and then asks them for decisions."""
-        self.recorder.record_expectation("the processes start", wait_until(lambda: all(
-            self.recorder.read_path("health", url, "/healthz")["outcome"] == "OK" for url in urls), 60), True, urls)
+        self.recorder.record_expectation(
+            "the processes start",
+            wait_until(
+                lambda: all(self.recorder.read_path("health", url, "/healthz")["outcome"] == "OK" for url in urls), 60
+            ),
+            True,
+            urls,
+        )
         deadline = get_time() + OBSERVATION_SECONDS
         while get_time() < deadline:
             self.recorder.call_reservation("release", urls[int(get_time()) % len(urls)], f"absent-{get_time()}")

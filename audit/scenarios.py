@@ -8,7 +8,7 @@ import time
 
 import api_scenarios
 import membership
-from client import get_time, wait_until
+from harness.waiting import get_time, wait_until
 
 
 def flip_byte(file, offset):
@@ -16,16 +16,31 @@ def flip_byte(file, offset):
         stream.seek(offset)
         value = stream.read(1)[0]
         stream.seek(offset)
-        stream.write(bytes([value ^ 0xff]))
+        stream.write(bytes([value ^ 0xFF]))
 
 
 class FaultScenarios:
     """Each scenario ends with every controller running and connected. `ids` are the members."""
 
-    NAMES = ("kill_minority", "pause_minority", "partition_minority", "drain_on_minority", "wipe_disks",
-             "restore_old_disks", "corrupt_disks", "wipe_newest_copy", "corrupt_newest_copy", "slow_disks",
-             "step_clocks", "change_members", "fail_network", "restart_all", "reboot_all", "abandon_writes",
-             "partition_views")
+    NAMES = (
+        "kill_minority",
+        "pause_minority",
+        "partition_minority",
+        "drain_on_minority",
+        "wipe_disks",
+        "restore_old_disks",
+        "corrupt_disks",
+        "wipe_newest_copy",
+        "corrupt_newest_copy",
+        "slow_disks",
+        "step_clocks",
+        "change_members",
+        "fail_network",
+        "restart_all",
+        "reboot_all",
+        "abandon_writes",
+        "partition_views",
+    )
     USES_TLS = False
     HAS_EXCLUSIVE_LINKS = False
 
@@ -33,7 +48,8 @@ class FaultScenarios:
     def get_initial_size(_names, requested_size):
         return requested_size
 
-    def __init__(self, cluster, recorder, generator):
+    def __init__(self, cluster, recorder, generator, fault_table):
+        self.fault_table = fault_table
         self.cluster = cluster
         self.recorder = recorder
         self.generator = generator
@@ -42,6 +58,10 @@ class FaultScenarios:
     @property
     def majority(self):
         return len(self.ids) // 2 + 1
+
+    def get_process_faults(self, controller_id):
+        """Returns the process_faults.Entry of the controller's current process."""
+        return self.fault_table[self.cluster.get_pid(controller_id)]
 
     def run_until(self, deadline, names):
         """Runs every named scenario at least once. Returns whether the cluster recovered."""
@@ -91,7 +111,7 @@ class FaultScenarios:
         if self.generator.random() < leader_probability:
             leader = self.find_leader()
             ids.sort(key=lambda each: each != leader)
-        return ids[:len(self.ids) - self.majority]
+        return ids[: len(self.ids) - self.majority]
 
     def pin_quorums(self, ids, write_quorum=None):
         count = len(self.ids)
@@ -100,8 +120,9 @@ class FaultScenarios:
             request = {"write_quorum": size, "read_quorum": count - size + 1}
             if not write_quorum and self.generator.random() < 0.25:
                 request = {"adaptive": True}
-            self.recorder.send_request("pin", self.generator.choice(self.cluster.get_urls(ids)),
-                                       "PUT", f"/v1/quorums/{state_class}", request)
+            self.recorder.send_request(
+                "pin", self.generator.choice(self.cluster.get_urls(ids)), "PUT", f"/v1/quorums/{state_class}", request
+            )
 
     def kill_minority(self):
         ids = self.pick_minority()
@@ -141,8 +162,11 @@ class FaultScenarios:
         self.inject_fault("partition", ids, 0.1)
         self.recorder.call_grpc("drain", url, {})
         self.observe_and_heal(ids)
-        self.recorder.record_expectation("the drain can be cancelled", wait_until(
-            lambda: self.recorder.call_grpc("drain", url, {"cancel": True})["outcome"] == "OK", 30), True)
+        self.recorder.record_expectation(
+            "the drain can be cancelled",
+            wait_until(lambda: self.recorder.call_grpc("drain", url, {"cancel": True})["outcome"] == "OK", 30),
+            True,
+        )
 
     def observe_and_heal(self, ids):
         # The controllers poll for the partition, so it takes effect after the command returns.
@@ -193,15 +217,19 @@ class FaultScenarios:
         self.inject_fault("kill", [controller_id])
         directory = pathlib.Path(self.cluster.controllers[controller_id]["data_directory"])
         damage = self.generator.choice(["flip_manifest", "flip_content", "delete_content"])
-        for file in [directory / "manifest"] if damage == "flip_manifest" else [
-                *directory.glob("segment-*"), *directory.glob("snapshot-*")]:
+        for file in (
+            [directory / "manifest"]
+            if damage == "flip_manifest"
+            else [*directory.glob("segment-*"), *directory.glob("snapshot-*")]
+        ):
             if damage == "delete_content":
                 file.unlink()
             elif file.stat().st_size > 30:
                 flip_byte(file, self.generator.randrange(8, 30))
         report = self.cluster.run_launcher("verify", directory, "--json", check=False)
         self.recorder.record_expectation(
-            f"verify reports {damage}", json.loads(report.stdout)["condition"], "CORRUPT", controller_id)
+            f"verify reports {damage}", json.loads(report.stdout)["condition"], "CORRUPT", controller_id
+        )
 
     def corrupt_disks(self):
         ids = self.pick_minority()
@@ -232,7 +260,7 @@ class FaultScenarios:
         """Delays the syncs of a part of every majority. Writes must continue, also after an election."""
         killed = self.find_leader()
         ids = self.generator.sample(self.list_others([killed]), len(self.ids) - self.majority + 1)
-        faults = [self.cluster.get_process_faults(each) for each in ids]
+        faults = [self.get_process_faults(each) for each in ids]
         for entry in faults:
             entry.sync_delay_us = 400_000
         start = get_time()
@@ -244,13 +272,17 @@ class FaultScenarios:
             entry.sync_delay_us = 0
         self.inject_fault("restart", [killed])
         self.recorder.record_expectation(
-            "the controllers' syncs were delayed", [entry.has_delayed_sync for entry in faults], [1] * len(ids))
+            "the controllers' syncs were delayed", [entry.has_delayed_sync for entry in faults], [1] * len(ids)
+        )
 
     def step_clocks(self):
         """Steps the wall clocks both ways, by 10 ms to 12 days, during a link failure and a partition."""
-        faults = [self.cluster.get_process_faults(each) for each in self.ids]
-        steps = [(entry, self.generator.choice([-1, 1]) * round(10 ** self.generator.uniform(4, 12)))
-                 for _ in range(20) for entry in self.generator.sample(faults, len(faults))]
+        faults = [self.get_process_faults(each) for each in self.ids]
+        steps = [
+            (entry, self.generator.choice([-1, 1]) * round(10 ** self.generator.uniform(4, 12)))
+            for _ in range(20)
+            for entry in self.generator.sample(faults, len(faults))
+        ]
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             other_faults = pool.submit(lambda: (self.fail_link(), self.partition_minority()))
             for entry, step_us in itertools.takewhile(lambda _: not other_faults.done(), steps):
@@ -260,7 +292,8 @@ class FaultScenarios:
         for entry in faults:
             entry.clock_offset_us = 0
         self.recorder.record_expectation(
-            "the controllers read the offset clocks", [entry.has_offset_clock for entry in faults], [1] * len(faults))
+            "the controllers read the offset clocks", [entry.has_offset_clock for entry in faults], [1] * len(faults)
+        )
 
     def change_members(self):
         membership.change_members(self)

@@ -3,56 +3,101 @@
 import concurrent.futures
 import itertools
 import os
+import pathlib
 import random
 import socketserver
+import sys
 import threading
 import unittest
 from unittest import mock
 
 import grpc
 
-import checks
-import client
-import linearizability
-from grpc_client import GrpcClient
+sys.path.append(str(pathlib.Path(__file__).resolve().parent.parent))
 
-LINK = {"source": "a", "target": "b", "source_port": 1, "target_port": 1,
-        "capacity_mbps": 100, "delay_us": 10}
+import checks
+import linearizability
+from harness.client import Recorder
+from harness.grpc_client import GrpcClient
+from harness.waiting import get_time
+
+LINK = {"source": "a", "target": "b", "source_port": 1, "target_port": 1, "capacity_mbps": 100, "delay_us": 10}
 REQUEST = {"source": "a", "destination": "b", "bandwidth_mbps": 60, "max_delay_us": 10}
-RESERVATION = {**REQUEST, "id": "r", "state": "INSTALLED", "revision": 5, "delay_us": 10, "path": [
-    {"switch": "a", "in_port": 0, "out_port": 1}, {"switch": "b", "in_port": 1, "out_port": 0}]}
+RESERVATION = {
+    **REQUEST,
+    "id": "r",
+    "state": "INSTALLED",
+    "revision": 5,
+    "delay_us": 10,
+    "path": [{"switch": "a", "in_port": 0, "out_port": 1}, {"switch": "b", "in_port": 1, "out_port": 0}],
+}
 
 
 def create_history():
     """Returns a correct sequential history with evidence for every check, as {label: event}."""
+
     def create_view(op, **link):
         return {"op": op, "session": 1, "reply": {"age_ms": 100, "links": [{**LINK, **link}]}}
 
     owner = {"switch": "a", "controller": "c1", "epoch": 2}
     change = {"op": "network", "switch": "a", "port": 1, "directions": [["a", 1], ["b", 1]]}
-    watch = {"op": "watch", "watcher": 0, "stream_start": 8, "reply": {
-        "reset": False, "changed": [RESERVATION], "released_ids": [], "resume_index": 5}}
+    watch = {
+        "op": "watch",
+        "watcher": 0,
+        "stream_start": 8,
+        "reply": {"reset": False, "changed": [RESERVATION], "released_ids": [], "resume_index": 5},
+    }
     status = {"op": "status", "reply": {"leader": "c1", "term": 2, "problems": []}}
     guarded = {**RESERVATION, "id": "g", "revision": 6}
-    resize = {"op": "resize", "id": "g", "request": {"bandwidth_mbps": 20, "expected_revision": 6},
-              "reply": {**guarded, "bandwidth_mbps": 20, "revision": 8}}
-    unanswered = {"op": "health", "outcome": "NO_REPLY", "status": 0, "start": 102, "end": 110,
-                  "timed_out": False, "connection_time": 101}
+    resize = {
+        "op": "resize",
+        "id": "g",
+        "request": {"bandwidth_mbps": 20, "expected_revision": 6},
+        "reply": {**guarded, "bandwidth_mbps": 20, "revision": 8},
+    }
+    unanswered = {
+        "op": "health",
+        "outcome": "NO_REPLY",
+        "status": 0,
+        "start": 102,
+        "end": 110,
+        "timed_out": False,
+        "connection_time": 101,
+    }
     exclusive = {"id": "e", "exclusive": True, "status": 200, "first_start": 300}
-    exclusive_reserve = {**exclusive, "op": "reserve", "request": {**REQUEST, "request_id": 1},
-                         "reply": {**RESERVATION, "id": "e"}}
-    exclusive_release = {**exclusive, "op": "release", "request": {"request_id": 2, "expected_revision": 5},
-                         "reply": {"confirmed": True}}
+    exclusive_reserve = {
+        **exclusive,
+        "op": "reserve",
+        "request": {**REQUEST, "request_id": 1},
+        "reply": {**RESERVATION, "id": "e"},
+    }
+    exclusive_release = {
+        **exclusive,
+        "op": "release",
+        "request": {"request_id": 2, "expected_revision": 5},
+        "reply": {"confirmed": True},
+    }
     events = {
         "inventory": {"op": "inventory", "reply": {"links": [LINK, {**LINK, "source_port": 2, "target_port": 2}]}},
-        "refused": {"op": "reserve", "id": "x", "outcome": "NO_PATH", "status": 409,
-                    "request": {**REQUEST, "max_delay_us": 9}, "reply": {"message": "no path"}},
+        "refused": {
+            "op": "reserve",
+            "id": "x",
+            "outcome": "NO_PATH",
+            "status": 409,
+            "request": {**REQUEST, "max_delay_us": 9},
+            "reply": {"message": "no path"},
+        },
         "slow_disks": {"op": "slow_disks", "delay_seconds": 0.4, "end": 3.9},
         "reserve": {"op": "reserve", "id": "r", "permanent": True, "request": REQUEST, "reply": RESERVATION},
         "get": {"op": "get", "id": "r", "reply": RESERVATION},
         "minority": {"op": "minority", "urls": ["c1"], "end": 9.9},
-        "isolated": {"op": "release", "id": "r", "outcome": "NO_QUORUM", "status": "UNAVAILABLE",
-                     "reply": {"message": "no quorum"}},
+        "isolated": {
+            "op": "release",
+            "id": "r",
+            "outcome": "NO_QUORUM",
+            "status": "UNAVAILABLE",
+            "reply": {"message": "no quorum"},
+        },
         "majority_owner": {"op": "owner_change", "url": "c2", "reply": owner},
         "minority_owner": {"op": "owner_change", "reply": owner},
         "watch": {**watch, "reply": {**watch["reply"], "reset": True}},
@@ -77,11 +122,20 @@ def create_history():
         "status": status,
         "later_status": status,
         "missed_change": {"op": "missed_change", "urls": ["c1"], "start": 200, "end": 203},
-        "minority_view": {"op": "load", "start": 201, "end": 202,
-                          "reply": {"age_ms": 1, "inventory_age_ms": 1000, "links": []}},
+        "minority_view": {
+            "op": "load",
+            "start": 201,
+            "end": 202,
+            "reply": {"age_ms": 1, "inventory_age_ms": 1000, "links": []},
+        },
         "guarded_reserve": {"op": "reserve", "id": "g", "request": REQUEST, "reply": guarded},
-        "abandoned": {"op": "resize", "id": "g", "outcome": "NO_REPLY", "abandoned": True,
-                      "request": {"bandwidth_mbps": 10}},
+        "abandoned": {
+            "op": "resize",
+            "id": "g",
+            "outcome": "NO_REPLY",
+            "abandoned": True,
+            "request": {"bandwidth_mbps": 10},
+        },
         "guarded_get": {"op": "get", "id": "g", "reply": guarded},
         "guarded_resize": resize,
         "mismatch": {**resize, "outcome": "REVISION_MISMATCH"},
@@ -96,28 +150,66 @@ def create_history():
         "early_get": {"op": "get", "id": "e", "outcome": "NOT_FOUND", "start": 300.12, "end": 300.15},
         "retried_release": {**exclusive_release, "start": 300.2, "end": 300.3},
         "repeated_release": {**exclusive_release, "repeated": True, "start": 300.4, "end": 300.5},
-        "freed_link": {"op": "links", "request": {"switch": "a"}, "expected_mbps": 0, "write_start": 300,
-                       "start": 300.4, "end": 300.9,
-                       "reply": {"links": [{**LINK, "reserved_mbps": 0, "retiring_mbps": 0}]}},
+        "freed_link": {
+            "op": "links",
+            "request": {"switch": "a"},
+            "expected_mbps": 0,
+            "write_start": 300,
+            "start": 300.4,
+            "end": 300.9,
+            "reply": {"links": [{**LINK, "reserved_mbps": 0, "retiring_mbps": 0}]},
+        },
         "repeated_reserve": {**exclusive_reserve, "repeated": True, "outcome": "NOT_FOUND", "start": 301, "end": 302},
-        "released_get": {"op": "get", "id": "e", "outcome": "NOT_FOUND", "reply": exclusive_reserve["reply"],
-                         "start": 303, "end": 304},
-        "protected_reserve": {"op": "reserve", "id": "p", "request": REQUEST, "start": 400, "end": 401, "reply": {
-            **RESERVATION, "id": "p", "revision": 9, "standby_delay_us": 10, "standby_path": [
-                {"switch": "a", "in_port": 0, "out_port": 2}, {"switch": "b", "in_port": 2, "out_port": 0}]}},
+        "released_get": {
+            "op": "get",
+            "id": "e",
+            "outcome": "NOT_FOUND",
+            "reply": exclusive_reserve["reply"],
+            "start": 303,
+            "end": 304,
+        },
+        "protected_reserve": {
+            "op": "reserve",
+            "id": "p",
+            "request": REQUEST,
+            "start": 400,
+            "end": 401,
+            "reply": {
+                **RESERVATION,
+                "id": "p",
+                "revision": 9,
+                "standby_delay_us": 10,
+                "standby_path": [
+                    {"switch": "a", "in_port": 0, "out_port": 2},
+                    {"switch": "b", "in_port": 2, "out_port": 0},
+                ],
+            },
+        },
         "revocation": {"op": "revoke_token", "id": "t"},
-        "revoked": {"op": "get", "id": "t", "token_name": "t", "outcome": "UNAUTHENTICATED", "status": 401,
-                    "reply": {"message": "unknown token"}},
-        "quorums": {"op": "quorums", "controller_count": 5, "reply": {
-            "quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]}},
+        "revoked": {
+            "op": "get",
+            "id": "t",
+            "token_name": "t",
+            "outcome": "UNAUTHENTICATED",
+            "status": 401,
+            "reply": {"message": "unknown token"},
+        },
+        "quorums": {
+            "op": "quorums",
+            "controller_count": 5,
+            "reply": {"quorums": [{"class": "reservation", "write_quorum": 3, "read_quorum": 3}]},
+        },
         "healthy": {"op": "healthy", "urls": ["c1"], "start": 100, "end": 120},
         "timeout": {**unanswered, "timed_out": True},
         "old_connection": {**unanswered, "connection_time": 99},
         "during_fault": {**unanswered, "end": 121},
         "answered": {**unanswered, "outcome": "OK", "status": 200},
-        "expectation": {"op": "expectation", "actual": 1, "expected": 1}}
-    return {label: {"start": index, "end": index + 0.5, "outcome": "OK", "url": "c1", "request": {}, **event}
-            for index, (label, event) in enumerate(events.items())}
+        "expectation": {"op": "expectation", "actual": 1, "expected": 1},
+    }
+    return {
+        label: {"start": index, "end": index + 0.5, "outcome": "OK", "url": "c1", "request": {}, **event}
+        for index, (label, event) in enumerate(events.items())
+    }
 
 
 def replace_value(container, path, value):
@@ -206,7 +298,8 @@ CORRUPTIONS = [
     (checks.check_refused_reserves, "cancel.outcome", "NO_QUORUM"),
     (checks.check_revocations, "revoked.outcome", "NOT_FOUND"),
     (checks.check_quorums, "quorums.reply.quorums.0.read_quorum", 2),
-    (checks.check_expectations, "expectation.actual", 2)]
+    (checks.check_expectations, "expectation.actual", 2),
+]
 
 
 def has_legal_order(events):
@@ -215,8 +308,9 @@ def has_legal_order(events):
     for count in range(len(required), len(events) + 1):
         for order in itertools.permutations(events, count):
             if all(event in order for event in required) and not any(
-                    later in required and later["end"] < earlier["start"]
-                    for earlier, later in itertools.combinations(order, 2)):
+                later in required and later["end"] < earlier["start"]
+                for earlier, later in itertools.combinations(order, 2)
+            ):
                 states = itertools.accumulate([None, *order], linearizability.apply_operation)
                 if linearizability.ILLEGAL not in states:
                     return True
@@ -243,9 +337,16 @@ class ChecksTest(unittest.TestCase):
                 value = {**REQUEST, "bandwidth_mbps": generator.randint(1, 2)}
                 start = generator.random()
                 outcomes = ["OK", "OK", "ALREADY_EXISTS" if op == "reserve" else "NOT_FOUND"]
-                events.append({"op": op, "request": value, "reply": value, "start": start,
-                               "end": start + generator.random(),
-                               "outcome": generator.choice(outcomes + ["NO_REPLY"] * (op != "get"))})
+                events.append(
+                    {
+                        "op": op,
+                        "request": value,
+                        "reply": value,
+                        "start": start,
+                        "end": start + generator.random(),
+                        "outcome": generator.choice(outcomes + ["NO_REPLY"] * (op != "get")),
+                    }
+                )
             verdicts.add(expected := has_legal_order(events))
             self.assertEqual(linearizability.find_violation(events) is None, expected, events)
         self.assertEqual(verdicts, {True, False})
@@ -273,10 +374,17 @@ class MissingReplyTest(unittest.TestCase):
     def start_grpc_server(self, cancels_call):
         stopped = threading.Event()
         handler = grpc.unary_unary_rpc_method_handler(
-            lambda _, context: context.cancel() if cancels_call else stopped.wait(), None, lambda _: b"")
-        server = grpc.server(concurrent.futures.ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler(
-            "netquorum.v1.ViewService",
-            {"GetLoad": grpc.unary_unary_rpc_method_handler(lambda *_: b""), "GetTopology": handler})])
+            lambda _, context: context.cancel() if cancels_call else stopped.wait(), None, lambda _: b""
+        )
+        server = grpc.server(
+            concurrent.futures.ThreadPoolExecutor(2),
+            [
+                grpc.method_handlers_generic_handler(
+                    "netquorum.v1.ViewService",
+                    {"GetLoad": grpc.unary_unary_rpc_method_handler(lambda *_: b""), "GetTopology": handler},
+                )
+            ],
+        )
         port = server.add_insecure_port("127.0.0.1:0")
         server.start()
         self.addCleanup(stopped.set)
@@ -284,9 +392,9 @@ class MissingReplyTest(unittest.TestCase):
         return port
 
     def count_violations(self, port, timeout_seconds, grpc_client=None):
-        url, start = f"http://127.0.0.1:{port}", client.get_time()
-        recorder = client.Recorder([url], grpc_client=grpc_client)
-        with mock.patch("client.TIMEOUT_SECONDS", timeout_seconds):
+        url, start = f"http://127.0.0.1:{port}", get_time()
+        recorder = Recorder([url], grpc_client=grpc_client)
+        with mock.patch("harness.client.TIMEOUT_SECONDS", timeout_seconds):
             if grpc_client:
                 self.assertEqual(grpc_client.call_method("load", url, {}, 60)["outcome"], "OK")
                 event = recorder.call_grpc("topology", url, {})

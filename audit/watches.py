@@ -2,8 +2,8 @@
 
 import random
 
-from client import get_time
-from grpc_client import convert_message
+from harness.grpc_client import convert_message
+from harness.waiting import get_time
 
 STREAM_SECONDS = 2
 
@@ -20,7 +20,8 @@ class ReservationWatcher:
     def read_stream(self, *_):
         url, start = random.choice(self.recorder.urls), get_time()
         for message in self.recorder.grpc_client.read_stream(
-                "watch_reservations", url, {"resume_index": self.resume_index}, STREAM_SECONDS):
+            "watch_reservations", url, {"resume_index": self.resume_index}, STREAM_SECONDS
+        ):
             self.recorder.record_event("watch", url=url, watcher=self.index, stream_start=start, reply=message)
             apply_message(self.reservations, message)
             self.resume_index = message["resume_index"]
@@ -28,8 +29,10 @@ class ReservationWatcher:
 
     def list_differences(self, reservations):
         """Returns the ids whose watched value differs from the one in `reservations`, apart from faults."""
-        listed, watched = ({each["id"]: {**each, "faults": None} for each in values}
-                           for values in (reservations, list(self.reservations.values())))
+        listed, watched = (
+            {each["id"]: {**each, "faults": None} for each in values}
+            for values in (reservations, list(self.reservations.values()))
+        )
         return [key for key in {*listed, *watched} if listed.get(key) != watched.get(key)]
 
 
@@ -54,7 +57,8 @@ def apply_message(reservations, message):
 def watch_owners(recorder, url, session):
     """Records every owner that one controller shows."""
     for message in recorder.grpc_client.read_stream(
-            "watch_owners", url, {"resume_index": session.get("resume_index", 0)}, 4 * STREAM_SECONDS):
+        "watch_owners", url, {"resume_index": session.get("resume_index", 0)}, 4 * STREAM_SECONDS
+    ):
         session["resume_index"] = message["resume_index"]
         for owner in message["changed"]:
             recorder.record_event("owner_change", url=url, reply=owner)

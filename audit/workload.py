@@ -9,9 +9,10 @@ import threading
 import urllib.parse
 
 import exclusive_links
-import network
 import watches
-from client import wait_until, wait_until_empty
+from harness.topology import get_direction, index_directions
+from harness.waiting import wait_until, wait_until_empty
+from paths import sum_bookings
 
 MAX_CLIENT_COUNT = 1000
 
@@ -32,17 +33,19 @@ class Workload:
         inventory = wait_until(self.read_inventory, 60)
         if not inventory:
             raise RuntimeError(f"GET /v1/inventory failed for 60 s: {recorder.events[-1]}")
-        directions = network.index_directions(inventory)
-        self.exclusive_writers = [exclusive_links.ExclusiveWriter(recorder, link, prefix, self.stopped)
-                                  for link in directions.values() if link["source"].startswith(exclusive_links.PREFIX)]
+        directions = index_directions(inventory)
+        self.exclusive_writers = [
+            exclusive_links.ExclusiveWriter(recorder, link, prefix, self.stopped)
+            for link in directions.values()
+            if link["source"].startswith(exclusive_links.PREFIX)
+        ]
         linked = sorted({switch for switch, _ in directions if not switch.startswith(exclusive_links.PREFIX)})
         self.switches = random.Random(seed).sample(linked, min(len(linked), 16))
         self.capacity_mbps = max(100, min(link["capacity_mbps"] for link in inventory["links"]))
         self.total_delay_us = sum(link["delay_us"] for link in inventory["links"]) + 1
 
     def read_inventory(self):
-        event = self.recorder.read_path(
-            "inventory", random.choice(self.recorder.urls), "/v1/inventory")
+        event = self.recorder.read_path("inventory", random.choice(self.recorder.urls), "/v1/inventory")
         return event["outcome"] == "OK" and event["reply"]
 
     def run_clients(self, run_faults):
@@ -72,8 +75,10 @@ class Workload:
         clients = {}
         while not self.stopped.is_set():
             for url in set(self.recorder.urls) - set(clients):
-                clients[url] = [pool.submit(self.repeat_step, f"{step.__name__}-{len(clients)}", step, url)
-                                for step in (self.reserve_permanently, self.list_on_controller, self.watch_owners)]
+                clients[url] = [
+                    pool.submit(self.repeat_step, f"{step.__name__}-{len(clients)}", step, url)
+                    for step in (self.reserve_permanently, self.list_on_controller, self.watch_owners)
+                ]
             self.stopped.wait(0.2)
         for client in itertools.chain(*clients.values()):
             client.result()
@@ -90,9 +95,14 @@ class Workload:
         source, destination = generator.sample(self.switches, 2)
         # The unique max_delay_us identifies the write that a read returns.
         number = next(self.counter)
-        return {"source": source, "destination": destination, "bandwidth_mbps": bandwidth_mbps,
-                "max_delay_us": self.total_delay_us + number, "bidirectional": number % 3 == 0,
-                "protection": "STANDBY" if number % 4 == 0 else "NONE"}
+        return {
+            "source": source,
+            "destination": destination,
+            "bandwidth_mbps": bandwidth_mbps,
+            "max_delay_us": self.total_delay_us + number,
+            "bidirectional": number % 3 == 0,
+            "protection": "STANDBY" if number % 4 == 0 else "NONE",
+        }
 
     def change_hot_id(self, generator, url, _session):
         # The ids rotate, which bounds the number of unknown writes that the checker must order.
@@ -109,8 +119,7 @@ class Workload:
             request["wait_for"] = "COMMITTED"
         event = self.recorder.call_reservation(op, url, reservation_id, request)
         if op != "get" and event["outcome"] in ("NO_REPLY", "OUTCOME_UNKNOWN"):
-            self.recorder.call_reservation(
-                op, generator.choice(self.recorder.urls), reservation_id, request)
+            self.recorder.call_reservation(op, generator.choice(self.recorder.urls), reservation_id, request)
         if generator.random() < 0.15:
             old_id = f"{self.prefix}hot-{next(self.hot_counter) // 60 - generator.randint(1, 3)}"
             self.recorder.call_reservation("release", url, f"{old_id}-{generator.randrange(2)}")
@@ -125,8 +134,12 @@ class Workload:
         for _ in range(generator.randint(1, 2) if read["outcome"] == "OK" else 0):
             op = generator.choice(["resize", "resize", "resize", "release"])
             request = {"bandwidth_mbps": generator.randint(1, 9)} if op == "resize" else {}
-            self.recorder.call_reservation(op, generator.choice(self.recorder.urls), reservation_id,
-                                           {**request, "expected_revision": read["reply"]["revision"]})
+            self.recorder.call_reservation(
+                op,
+                generator.choice(self.recorder.urls),
+                reservation_id,
+                {**request, "expected_revision": read["reply"]["revision"]},
+            )
         return 0.1
 
     def cancel_reserve(self, generator, url, _session):
@@ -134,10 +147,16 @@ class Workload:
         reservation_id = f"{self.prefix}cancelled-{next(self.counter)}"
         request = {**self.create_request(generator, 1), "request_id": random.randrange(1, 2**64)}
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
-            attempts = [pool.submit(self.recorder.call_reservation, "reserve", url, reservation_id, request)
-                        for _ in range(generator.randrange(2))]
-            self.recorder.call_reservation("release", generator.choice(self.recorder.urls), reservation_id,
-                                           {"cancel_request_id": request["request_id"]})
+            attempts = [
+                pool.submit(self.recorder.call_reservation, "reserve", url, reservation_id, request)
+                for _ in range(generator.randrange(2))
+            ]
+            self.recorder.call_reservation(
+                "release",
+                generator.choice(self.recorder.urls),
+                reservation_id,
+                {"cancel_request_id": request["request_id"]},
+            )
             self.recorder.call_reservation("reserve", generator.choice(self.recorder.urls), reservation_id, request)
             for attempt in attempts:
                 attempt.result()
@@ -156,21 +175,22 @@ class Workload:
 
     def use_revoked_token(self, generator, url, _session):
         if self.revoked_tokens:
-            name, secret = generator.choice(self.revoked_tokens[-generator.choice([1, 4, 100]):])
+            name, secret = generator.choice(self.revoked_tokens[-generator.choice([1, 4, 100]) :])
             self.recorder.call_reservation(
-                generator.choice(["get", "release"]), url, name, token=secret, token_name=name)
+                generator.choice(["get", "release"]), url, name, token=secret, token_name=name
+            )
         return 0.05
 
     def reserve_permanently(self, generator, url, _session):
         reservation_id = f"{self.prefix}permanent-{next(self.counter)}"
         self.recorder.call_reservation(
-            "reserve", url, reservation_id, self.create_request(generator, 1), permanent=True)
+            "reserve", url, reservation_id, self.create_request(generator, 1), permanent=True
+        )
         self.recorder.call_reservation("get", generator.choice(self.recorder.urls), reservation_id)
         return 0.25
 
     def list_on_controller(self, generator, url, _session):
-        listing = self.recorder.list_reservations(
-            lambda: url, generator.choice([50, 10000]), url=url)
+        listing = self.recorder.list_reservations(lambda: url, generator.choice([50, 10000]), url=url)
         return 1.5 if listing else 0.05
 
     def read_owner(self, generator, url, _session):
@@ -182,8 +202,11 @@ class Workload:
 
     def read_view(self, generator, url, session):
         op = generator.choice(["topology", "topology", "load"])
-        query = {"session_token": session["token"], "switch": generator.choice(self.switches),
-                 "partial": generator.choice([True, False])}
+        query = {
+            "session_token": session["token"],
+            "switch": generator.choice(self.switches),
+            "partial": generator.choice([True, False]),
+        }
         event = self.recorder.read_path(op, url, f"/v1/{op}", query, session=session["index"])
         session["token"] = event["reply"].get("session_token", session["token"])
         return 0.02
@@ -192,8 +215,13 @@ class Workload:
         """A cookie jar sends a cookie only to the host that set it, so each host has its own session."""
         op, host = generator.choice(["topology", "topology", "load"]), urllib.parse.urlsplit(url).hostname
         self.recorder.read_path(
-            op, url, f"/v1/{op}", {"switch": generator.choice(self.switches), "partial": True},
-            cookies=session.setdefault(host, http.cookies.SimpleCookie()), session=f"{session['index']}/{host}")
+            op,
+            url,
+            f"/v1/{op}",
+            {"switch": generator.choice(self.switches), "partial": True},
+            cookies=session.setdefault(host, http.cookies.SimpleCookie()),
+            session=f"{session['index']}/{host}",
+        )
         return 0.04
 
     def read_status(self, _generator, url, _session):
@@ -209,16 +237,21 @@ class Workload:
     def compare_final_state(self):
         """Every controller must answer again, with bookings equal to the listed paths."""
         for url in self.recorder.urls:
-            listing = wait_until(lambda: self.recorder.list_reservations(
-                lambda: url, 10000, url=url, final=True), 60)
+            listing = wait_until(lambda: self.recorder.list_reservations(lambda: url, 10000, url=url, final=True), 60)
             self.recorder.record_expectation(f"{url} answers after the faults", bool(listing), True)
             if listing:
                 # A path may return to a better route between the two reads of any later comparison.
                 self.recorder.record_expectation(
-                    f"{url} has no leaked or missing booking", wait_until_empty(lambda: self.list_booking_errors(url), 20), [])
+                    f"{url} has no leaked or missing booking",
+                    wait_until_empty(lambda: self.list_booking_errors(url), 20),
+                    [],
+                )
         for watcher in self.watchers if listing else []:
             self.recorder.record_expectation(
-                "a resumed watch reaches the final state", wait_until_empty(lambda: self.compare_watcher(watcher), 20), [])
+                "a resumed watch reaches the final state",
+                wait_until_empty(lambda: self.compare_watcher(watcher), 20),
+                [],
+            )
 
     def compare_watcher(self, watcher):
         watcher.read_stream()
@@ -233,10 +266,12 @@ class Workload:
         if not listing or links["outcome"] != "OK":
             return [links["outcome"] if listing else "the listing failed"]
         reservations = listing["reply"]["reservations"]
-        bookings = network.sum_bookings(reservations)
+        bookings = sum_bookings(reservations)
         return [each for each in reservations if each["state"] == "COMMITTED"] + [
-            link for link in links["reply"]["links"] if link["retiring_mbps"]
-            or link["reserved_mbps"] != bookings.get(network.get_direction(link), 0)]
+            link
+            for link in links["reply"]["links"]
+            if link["retiring_mbps"] or link["reserved_mbps"] != bookings.get(get_direction(link), 0)
+        ]
 
     def release_all(self):
         """Releases this run's reservations, after the record that the checks read has ended."""
@@ -244,5 +279,9 @@ class Workload:
         listing = self.recorder.list_reservations(lambda: url, 10000)
         ids = [each["id"] for each in listing["reply"]["reservations"]] if listing else []
         with concurrent.futures.ThreadPoolExecutor(16) as pool:
-            list(pool.map(lambda each: self.recorder.call_reservation("release", url, each),
-                          [each for each in ids if each.startswith(self.prefix)]))
+            list(
+                pool.map(
+                    lambda each: self.recorder.call_reservation("release", url, each),
+                    [each for each in ids if each.startswith(self.prefix)],
+                )
+            )

@@ -8,75 +8,81 @@ An image holds the data directory and membership.json, and restoring it reboots 
 --control         One host keeps its current membership.json.
 """
 
-import asyncio
-import json
 import shutil
+import signal
+import sys
+import time
 
-import routed_cluster as harness
+from harness.reproducer import run_reproducer
+from harness.routed_cluster import RoutedCluster
+from harness.topology import create_topology
+from harness.waiting import wait_until
 
-IS_REPLACED = harness.get_option("fault", "grown") == "replaced"
+IS_REPLACED = "--fault=replaced" in sys.argv
 
 
-async def run_scenario(directory, is_control):
-    topology = harness.create_topology({"a": "region0", "b": "region0"}, [("a", "b", 1000, 100)])
+def run_scenario(directory, is_control):
     new_nodes, restored_nodes = ([4, 5, 6], [1, 2, 3]) if IS_REPLACED else ([4, 5], [1, 2])
-    cluster = harness.Cluster(directory, 3, topology, java_options="-Xmx256m -XX:TieredStopAtLevel=1", spare_nodes=new_nodes)
-    client = await cluster.start_cluster()
+    cluster = RoutedCluster(directory, 3, spare_nodes=new_nodes, java_options="-Xmx256m -XX:TieredStopAtLevel=1")
+    cluster.start_emulated_network(create_topology(dict.fromkeys("ab", "region0"), [("a", "b", 1000, 100)]))
     for name in ("first", "second"):
-        await client.reserve_path(1, name, "a", "b", 10)
+        cluster.reserve_path(name, "a", "b", 10)
     for node in restored_nodes:
-        cluster.pause_process(node)
-        shutil.copytree(directory / f"cluster/c{node}", directory / f"image{node}")
-        cluster.resume_process(node)
+        cluster.processes[node].send_signal(signal.SIGSTOP)
+        shutil.copytree(cluster.get_state_directory(node), directory / f"image{node}")
+        cluster.processes[node].send_signal(signal.SIGCONT)
     if not IS_REPLACED:
         cluster.kill_controller(3)
-    (directory / "new.json").write_text(json.dumps({"controllers": [
-        {"host": harness.get_address(node), "region": harness.REGIONS[(node - 1) % 3]} for node in new_nodes]}))
-    await harness.run_cli("init", directory / "new.json", "--directory", directory / "cluster", "--add")
+    cluster.init_controllers(new_nodes, "--add")
     for node in new_nodes:
         cluster.start_controller(node)
     for node in new_nodes:
-        async def is_running():
-            return (await client.call_http(node, "GET", "/healthz"))[0] == "OK"
-        await harness.wait_until(is_running, 40)
-        await harness.run_cli("add-controller", directory / f"cluster/c{node}/config.json", "--url", "http://10.9.0.1:7500")
+        wait_until(lambda: cluster.call_api(node, "GET", "/healthz")["outcome"] == "OK", 40)
+        cluster.run_client([1], "add-controller", cluster.get_state_directory(node) / "config.json")
     for node in cluster.nodes if IS_REPLACED else []:
-        await asyncio.sleep(1)
-        await harness.run_cli("remove-controller", f"c{node}", "--url", "http://10.9.0.4:7500")
+        time.sleep(1)
+        cluster.run_client([4], "remove-controller", f"c{node}")
 
-    async def resize_reservation(node, name):
-        async def is_acknowledged():
-            outcome, reply = await client.call_http(node, "PATCH", f"/v1/reservations/{name}", {"bandwidth_mbps": 900, "wait_for": "COMMITTED"})
-            return outcome == "OK" and reply
-        reply = await harness.wait_until(is_acknowledged, 25)
-        print(f"resize of {name} to 900 at c{node}:", f"{reply['state']}, revision {reply['revision']}" if reply else "not acknowledged")
+    def resize_reservation(node, name):
+        def send_resize():
+            event = cluster.call_api(
+                node, "PATCH", f"/v1/reservations/{name}", {"bandwidth_mbps": 900, "wait_for": "COMMITTED"}
+            )
+            return event["outcome"] == "OK" and event["reply"]
+
+        reply = wait_until(send_resize, 25)
+        print(
+            f"resize of {name} to 900 at c{node}:",
+            f"{reply['state']}, revision {reply['revision']}" if reply else "not acknowledged",
+        )
         return bool(reply)
 
-    if not await resize_reservation(4, "first"):
-        raise harness.SetupError("the new membership acknowledged no write")
+    if not resize_reservation(4, "first"):
+        raise RuntimeError("the new membership acknowledged no write")
     for node in cluster.nodes:
-        cluster.kill_controller(node)
-        shutil.rmtree(directory / f"runtime{node}")
+        cluster.power_off_host(node)
     if is_control:
-        shutil.copy(directory / "cluster/c1/membership.json", directory / "image1")
+        shutil.copy(cluster.get_state_directory(1) / "membership.json", directory / "image1")
     for node in restored_nodes:
-        shutil.rmtree(directory / f"cluster/c{node}")
-        shutil.move(directory / f"image{node}", directory / f"cluster/c{node}")
-    if not IS_REPLACED:
-        cluster.drop_packets(cluster.nodes, new_nodes)
-    await asyncio.sleep(12 if IS_REPLACED else 0)
+        shutil.rmtree(cluster.get_state_directory(node))
+        shutil.move(directory / f"image{node}", cluster.get_state_directory(node))
+    if IS_REPLACED:
+        time.sleep(12)
+    else:
+        cluster.network.drop_peer_packets(cluster.nodes, new_nodes)
     for node in cluster.nodes:
         cluster.start_controller(node)
-    has_forked = await resize_reservation(1, "second")
-    cluster.heal_network()
-    await asyncio.sleep(15)
-    for node in cluster.hosts:
-        outcome, reply = await client.call_http(node, "GET", "/v1/reservations")
-        print(f"15 s later, c{node}: exit status {cluster.processes[node].poll()}, {outcome}",
-              {each["id"]: each["bandwidth_mbps"] for each in reply.get("reservations", [])},
-              [problem[:110] for problem in (await client.get_statuses([node]))[0].get("problems", [])])
-    print(f"expected one acknowledged resize to 900 on a link of 1,000 Mbit/s; got {1 + has_forked}")
-    return int(has_forked)
+    has_forked = resize_reservation(1, "second")
+    cluster.network.heal_partitions()
+    time.sleep(15)
+    for node in cluster.nodes + new_nodes:
+        event = cluster.call_api(node, "GET", "/v1/reservations")
+        print(
+            f"15 s later, c{node}: exit status {cluster.processes[node].poll()}, {event['outcome']}",
+            {each["id"]: each["bandwidth_mbps"] for each in event["reply"].get("reservations", [])},
+            [problem[:110] for problem in cluster.get_status(node).get("problems", [])],
+        )
+    return has_forked, f"expected one acknowledged resize to 900 on a link of 1,000 Mbit/s; got {1 + has_forked}"
 
 
-harness.run_reproducer(run_scenario)
+run_reproducer(run_scenario)

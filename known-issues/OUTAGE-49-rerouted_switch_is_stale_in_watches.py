@@ -1,40 +1,47 @@
-#!/usr/bin/python3
 """A switch whose round trip rises to 220 ms nears the age bound despite extra probes, so some partial watches show it as stale.
 
 The controllers are 140 ms apart. --control raises it to 100 ms.
 """
-import asyncio
+
 import collections
+import concurrent.futures
 import time
 
-import routed_cluster as harness
+from harness.reproducer import run_reproducer
+from harness.routed_cluster import RoutedCluster, get_url
+from harness.routed_network import CLIENT_NODE, OPENFLOW
+from harness.topology import REGIONS, create_topology
 
 
-async def run_scenario(directory, is_control):
-    topology = harness.create_topology({f"s{node}": harness.REGIONS[node - 1] for node in (1, 2, 3)}, [
-        ("s1", "s2", 1000, 100), ("s2", "s3", 1000, 100), ("s1", "s3", 1000, 100)])
-    cluster = harness.Cluster(directory, 3, topology, [[0 if source == target else 140 for target in range(3)] for source in range(3)])
-    client = await cluster.start_cluster()
-    await asyncio.sleep(5)
-    cluster.set_switch_round_trip(100 if is_control else 220)
-    await asyncio.sleep(8)
-    outcomes, ages, deadline = collections.Counter(), [], time.monotonic() + 10
+def run_scenario(directory, is_control):
+    cluster = RoutedCluster(directory, 3, [[0, 140, 140], [140, 0, 140], [140, 140, 0]])
+    links = [("s1", "s2", 1000, 100), ("s2", "s3", 1000, 100), ("s1", "s3", 1000, 100)]
+    cluster.start_emulated_network(create_topology(dict(zip(("s1", "s2", "s3"), REGIONS)), links))
+    time.sleep(5)
+    cluster.network.set_round_trip(cluster.nodes, [CLIENT_NODE], 100 if is_control else 220, [OPENFLOW])
+    time.sleep(8)
+    views, deadline = [], time.monotonic() + 10
 
-    async def read_views(node):
-        async for view in client.open_stream(node, "WatchTopology", {"partial": True}, 30):
-            is_stale = view.stale_switches or any(link["state"] != "UP" for link in harness.convert_message(view)["links"])
-            outcomes["partial stale" if is_stale else "partial fresh"] += 1
-            ages.append(view.age_ms)
+    def read_views(node):
+        # A message that passes the age bound while it is encoded ends its watch.
+        for view in cluster.grpc_client.read_stream("watch_topology", get_url(node), {"partial": True}, 30):
+            views.append(view)
             if time.monotonic() > deadline:
                 break
 
-    # A message that passes the age bound while it is encoded ends its watch.
-    errors = await asyncio.gather(*map(read_views, cluster.nodes), return_exceptions=True)
-    if not outcomes:
-        raise harness.SetupError(f"no watch delivered a message: {errors}")
-    print(f"age_ms from {min(ages, default=0)} to {max(ages, default=0)}")
-    print(f"expected only fresh views; got {dict(outcomes)}")
-    return int(outcomes["partial stale"] > 0.1 * outcomes.total())
+    with concurrent.futures.ThreadPoolExecutor(len(cluster.nodes)) as executor:
+        list(executor.map(read_views, cluster.nodes))
+    if not views:
+        raise RuntimeError("no watch delivered a message")
+    outcomes = collections.Counter(
+        "partial stale"
+        if view["stale_switches"] or any(link["state"] != "UP" for link in view["links"])
+        else "partial fresh"
+        for view in views
+    )
+    ages = [view["age_ms"] for view in views]
+    print(f"age_ms from {min(ages)} to {max(ages)}")
+    return outcomes["partial stale"] > 0.1 * len(views), f"expected only fresh views; got {dict(outcomes)}"
 
 
-harness.run_reproducer(run_scenario)
+run_reproducer(run_scenario)

@@ -4,11 +4,14 @@ The wall clocks of the controllers are 5 minutes fast. After a backup, accept-di
 The operator then restores the backup. With --control, the controllers' clocks are correct. Needs a C compiler.
 """
 
-import subprocess
+import shutil
 
-from deployment import IS_CONTROL, run_scenario, wait_until
+from harness.launcher import run_command
+from harness.reproducer import run_reproducer
+from harness.routed_cluster import RoutedCluster
+from harness.topology import REGIONS, create_topology
+from harness.waiting import require_result, wait_until
 
-HOSTS = [1, 2, 3]
 CLOCK_SOURCE = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -23,36 +26,53 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
 """
 
 
-def run_test(deployment):
-    library = str(deployment.root / "clock.so")
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={0 if IS_CONTROL else 300}", "-o", library, "-xc", "-"],
-                   input=CLOCK_SOURCE, text=True, check=True)
+def run_scenario(directory, is_control):
+    library = str(directory / "clock.so")
+    run_command(
+        "cc",
+        "-shared",
+        "-fPIC",
+        f"-DOFFSET_SECONDS={0 if is_control else 300}",
+        "-o",
+        library,
+        "-xc",
+        "-",
+        input=CLOCK_SOURCE,
+    )
+    cluster = RoutedCluster(directory, 3)
 
     def get_epoch():
-        return wait_until(lambda: deployment.send_request(1, "GET", "/v1/switches/a/owner")[1].get("epoch"), 20, "an owner")
+        return require_result(
+            lambda: cluster.call_api(1, "GET", "/v1/switches/a/owner")["reply"].get("epoch"), 20, "an owner"
+        )
 
-    deployment.start_cluster(HOSTS)
-    deployment.reserve_path(1, "r", "a", "c")
-    deployment.run_client(HOSTS, "backup", deployment.root / "backup")
-    for host in HOSTS:
-        deployment.reboot_host(host)
-    for host in (1, 2):
-        deployment.start_controller(host, LD_PRELOAD=library)
-    wait_until(lambda: "accept-disks" in str(deployment.get_problems(1)), 30, "the advice to run accept-disks")
-    deployment.run_client([1], "accept-disks")
-    deployment.reserve_path(1, "later", "a", "c")
+    def has_problem(nodes, text):
+        return any(text in problem for node in nodes for problem in cluster.get_status(node).get("problems", []))
+
+    links = [("a", "b", 1000, 100), ("b", "c", 1000, 100), ("c", "d", 1000, 150), ("d", "a", 1000, 150)]
+    cluster.start_emulated_network(create_topology(dict.fromkeys("abcd", REGIONS[0]), links))
+    cluster.reserve_path("r", "a", "c", 10)
+    cluster.run_client(cluster.nodes, "backup", directory / "backup")
+    for node in cluster.nodes:
+        cluster.power_off_host(node)
+    for node in (1, 2):
+        cluster.start_controller(node, LD_PRELOAD=library)
+    require_result(lambda: has_problem([1], "accept-disks"), 30, "the advice to run accept-disks")
+    cluster.run_client([1], "accept-disks")
+    cluster.reserve_path("later", "a", "c", 10)
     old_epoch = get_epoch()
 
-    deployment.init_cluster("restored", HOSTS, "--restore", deployment.root / "backup")
-    for host in HOSTS:
-        deployment.erase_host(host)
-    for host in HOSTS:
-        deployment.install_controller(host)
-        deployment.start_controller(host)
-    deployment.wait_until_ready(HOSTS)
+    for node in cluster.nodes:
+        cluster.power_off_host(node)
+    shutil.rmtree(directory / "cluster")
+    cluster.start_controllers("--restore", directory / "backup")
+    cluster.wait_until_ready()
     new_epoch = get_epoch()
-    is_refused = wait_until(lambda: "higher generation" in str([deployment.get_problems(host) for host in HOSTS]), 15)
-    return new_epoch < old_epoch, f"an epoch above {old_epoch}", f"{new_epoch}, {'refused' if is_refused else 'accepted'}"
+    is_refused = wait_until(lambda: has_problem(cluster.nodes, "higher generation"), 15)
+    return (
+        new_epoch < old_epoch,
+        f"expected: an epoch above {old_epoch}; got: {new_epoch}, {'refused' if is_refused else 'accepted'}",
+    )
 
 
-run_scenario(run_test)
+run_reproducer(run_scenario)

@@ -5,16 +5,11 @@ import json
 import random
 import ssl
 import threading
-import time
 import urllib.parse
 
+from harness.waiting import get_time
+
 TIMEOUT_SECONDS = 8
-CLOCK_OFFSET_SECONDS = time.time() - time.monotonic()
-
-
-def get_time():
-    """Returns Unix seconds from a monotonic clock, so that outside fault records can be merged."""
-    return time.monotonic() + CLOCK_OFFSET_SECONDS
 
 
 class Recorder:
@@ -54,13 +49,19 @@ class Recorder:
 
     def call_concurrently(self, op, url, ids, request):
         """Starts one gRPC call per id, and then waits for all. An event's `end` can be later than its reply."""
-        calls = [({"op": op, "url": url, "id": each, "request": request, "start": get_time()},
-                  self.grpc_client.start_method(op, url, {**request, "id": each}, TIMEOUT_SECONDS)) for each in ids]
+        calls = [
+            (
+                {"op": op, "url": url, "id": each, "request": request, "start": get_time()},
+                self.grpc_client.start_method(op, url, {**request, "id": each}, TIMEOUT_SECONDS),
+            )
+            for each in ids
+        ]
         for event, await_result in calls:
             self.events.append({**event, **await_result(), "end": get_time()})
 
-    def send_request(self, op, url, method, path, request=None, *, token=None, cookies=None,
-                     timeout_seconds=None, **fields):
+    def send_request(
+        self, op, url, method, path, request=None, *, token=None, cookies=None, timeout_seconds=None, **fields
+    ):
         """`request` is the query of a GET or DELETE, and otherwise the body (JSON or bytes).
 
         `token` replaces the recorder's token. `cookies` is a SimpleCookie that the reply updates.
@@ -75,15 +76,28 @@ class Recorder:
             headers["Cookie"] = "; ".join(f"{name}={cookie.value}" for name, cookie in cookies.items())
         body = None
         if method in ("GET", "DELETE"):
-            path += "?" + urllib.parse.urlencode({
-                key: json.dumps(value) if isinstance(value, bool) else value
-                for key, value in request.items()}) if request else ""
+            path += (
+                "?"
+                + urllib.parse.urlencode(
+                    {key: json.dumps(value) if isinstance(value, bool) else value for key, value in request.items()}
+                )
+                if request
+                else ""
+            )
         elif isinstance(request, bytes):
             body, request = request, {"raw": request[:200].decode("latin-1")}
         else:
             body = json.dumps(request).encode()
-        event = {"op": op, "url": url, "request": request or {}, "start": get_time(),
-                 "outcome": "NOT_SENT", "status": 0, "reply": {}, **fields}
+        event = {
+            "op": op,
+            "url": url,
+            "request": request or {},
+            "start": get_time(),
+            "outcome": "NOT_SENT",
+            "status": 0,
+            "reply": {},
+            **fields,
+        }
         connections = vars(self._thread_state)
         connection, connection_time = connections.pop(url, (None, 0))
         try:
@@ -100,14 +114,20 @@ class Recorder:
             text = response.read().decode()
             is_json = "json" in response.getheader("Content-Type", "")
             reply = json.loads(text) if is_json else {"text": text[:200]}
-            event.update(status=response.status, reply=reply,
-                         outcome="OK" if response.status == 200 else reply.get("reason", "NO_REASON"))
+            event.update(
+                status=response.status,
+                reply=reply,
+                outcome="OK" if response.status == 200 else reply.get("reason", "NO_REASON"),
+            )
             connections[url] = connection, connection_time
         except (OSError, http.client.HTTPException) as error:
             if connection:
                 connection.close()
-            event.update(reply={"message": repr(error)}, timed_out=isinstance(error, TimeoutError),
-                         connection_time=connection_time)
+            event.update(
+                reply={"message": repr(error)},
+                timed_out=isinstance(error, TimeoutError),
+                connection_time=connection_time,
+            )
         event["end"] = get_time()
         self.events.append(event)
         return event
@@ -115,8 +135,7 @@ class Recorder:
     def _open_connection(self, url):
         address = urllib.parse.urlsplit(url)
         if address.scheme == "https":
-            connection = http.client.HTTPSConnection(
-                address.netloc, timeout=TIMEOUT_SECONDS, context=self._tls_context)
+            connection = http.client.HTTPSConnection(address.netloc, timeout=TIMEOUT_SECONDS, context=self._tls_context)
         else:
             connection = http.client.HTTPConnection(address.netloc, timeout=TIMEOUT_SECONDS)
         connection.connect()
@@ -137,28 +156,12 @@ class Recorder:
         """Reads all pages and records them as one `listing` event; returns None after an error."""
         start, reservations, token = get_time(), [], ""
         while True:
-            page = self.read_path("page", choose_url(), "/v1/reservations",
-                                  {"page_size": page_size, "page_token": token})
+            page = self.read_path(
+                "page", choose_url(), "/v1/reservations", {"page_size": page_size, "page_token": token}
+            )
             if page["outcome"] != "OK":
                 return None
             reservations += page["reply"]["reservations"]
             token = page["reply"]["next_page_token"]
             if not token:
-                return self.record_event(
-                    "listing", start=start, reply={"reservations": reservations}, **fields)
-
-
-def wait_until_empty(list_errors, timeout_seconds):
-    """Returns the first empty result of `list_errors`, or its last result at the timeout."""
-    deadline = get_time() + timeout_seconds
-    while (errors := list_errors()) and get_time() < deadline:
-        time.sleep(0.1)
-    return errors
-
-
-def wait_until(get_result, timeout_seconds):
-    """Returns the first true result of `get_result`, or its last result at the timeout."""
-    deadline = get_time() + timeout_seconds
-    while not (result := get_result()) and get_time() < deadline:
-        time.sleep(0.1)
-    return result
+                return self.record_event("listing", start=start, reply={"reservations": reservations}, **fields)

@@ -4,14 +4,27 @@ import struct
 import threading
 import time
 
-from client import Recorder, get_time
+from harness.waiting import get_time
 
-(HELLO, ERROR, ECHO_REQUEST, FEATURES_REQUEST, FLOW_MOD, MULTIPART_REQUEST, BARRIER_REQUEST,
- ROLE_REQUEST, METER_MOD) = 0, 1, 2, 5, 14, 18, 20, 24, 29
+(
+    HELLO,
+    ERROR,
+    ECHO_REQUEST,
+    FEATURES_REQUEST,
+    FLOW_MOD,
+    MULTIPART_REQUEST,
+    BARRIER_REQUEST,
+    ROLE_REQUEST,
+    METER_MOD,
+) = 0, 1, 2, 5, 14, 18, 20, 24, 29
 NO_CHANGE, EQUAL, MASTER, SLAVE = range(4)
 DESCRIPTION, AGGREGATE_STATISTICS, PORT_STATISTICS, PORT_DESCRIPTIONS = 0, 2, 4, 13
-MULTIPART_BODIES = {DESCRIPTION: bytes(1056), AGGREGATE_STATISTICS: bytes(24),
-                    PORT_STATISTICS: struct.pack("!I108x", 1), PORT_DESCRIPTIONS: struct.pack("!I60x", 1)}
+MULTIPART_BODIES = {
+    DESCRIPTION: bytes(1056),
+    AGGREGATE_STATISTICS: bytes(24),
+    PORT_STATISTICS: struct.pack("!I108x", 1),
+    PORT_DESCRIPTIONS: struct.pack("!I60x", 1),
+}
 STALE_GENERATION, IS_SLAVE = (11, 0), (1, 10)
 PREFIX = "recording-"
 
@@ -66,8 +79,9 @@ class RecordingSwitch:
                 if reply is not None:
                     is_error = isinstance(reply, tuple)
                     reply = struct.pack("!HH", *reply) + header + body[:56] if is_error else reply
-                    connection.sendall(struct.pack(
-                        "!BBHI", 4, ERROR if is_error else kind + 1, 8 + len(reply), xid) + reply)
+                    connection.sendall(
+                        struct.pack("!BBHI", 4, ERROR if is_error else kind + 1, 8 + len(reply), xid) + reply
+                    )
 
     def handle_message(self, connection, controller, kind, body):
         """Returns the body of the reply, an error (type, code), or None."""
@@ -78,14 +92,19 @@ class RecordingSwitch:
         if kind == FEATURES_REQUEST:
             return struct.pack("!QIBB2xII", self.dpid, 0, 1, 0, 7, 0)
         if kind == MULTIPART_REQUEST:
-            subtype, = struct.unpack_from("!H", body)
+            (subtype,) = struct.unpack_from("!H", body)
             return struct.pack("!H6x", subtype) + MULTIPART_BODIES.get(subtype, b"")
         if kind == ROLE_REQUEST:
             return self.change_role(connection, controller, *struct.unpack("!I4xQ", body))
         if kind in (FLOW_MOD, METER_MOD):
             self.recorder.record_event(
-                "command", outcome="REJECTED" if role == SLAVE else "OK", dpid=self.dpid,
-                controller=controller["id"], epoch=epoch, newest_epoch=self.newest_epoch)
+                "command",
+                outcome="REJECTED" if role == SLAVE else "OK",
+                dpid=self.dpid,
+                controller=controller["id"],
+                epoch=epoch,
+                newest_epoch=self.newest_epoch,
+            )
             return IS_SLAVE if role == SLAVE else None
         return None
 
@@ -95,55 +114,15 @@ class RecordingSwitch:
                 return STALE_GENERATION
             self.generation = generation
         if role == MASTER:
-            self.roles = {key: (SLAVE, None) if value[0] == MASTER else value
-                          for key, value in self.roles.items()}
+            self.roles = {key: (SLAVE, None) if value[0] == MASTER else value for key, value in self.roles.items()}
             self.newest_epoch = max(self.newest_epoch, generation)
-            self.recorder.record_event("master", url=controller["api_url"], reply={
-                "switch": f"{PREFIX}{self.dpid}", "controller": controller["id"], "epoch": generation})
+            self.recorder.record_event(
+                "master",
+                url=controller["api_url"],
+                reply={"switch": f"{PREFIX}{self.dpid}", "controller": controller["id"], "epoch": generation},
+            )
         if role != NO_CHANGE:
             self.roles[connection] = role, generation if role == MASTER else None
-        return struct.pack("!I4xQ", self.roles[connection][0],
-                           2**64 - 1 if self.generation is None else self.generation)
-
-
-def start_switches(cluster, recorder, generator, workload_stopped, stopped):
-    """Adds linked pairs of recording switches, resizes their reservations, and restarts them.
-
-    The last pair has no reservation. One of its switches pauses repeatedly while its link is read.
-    """
-    client = Recorder(recorder.urls, *cluster.read_credentials())
-    switches = [RecordingSwitch(dpid, recorder) for dpid in range(9000, 9008)]
-    ids = [f"{PREFIX}{switch.dpid}" for switch in switches]
-    pairs = list(zip(ids[::2], ids[1::2]))
-    event = client.send_request("load_inventory", client.urls[0], "PUT", "/v1/inventory", {
-        "nodes": [{"id": each, "dpid": switch.dpid, "region": f"region{switch.dpid % 3}"}
-                  for each, switch in zip(ids, switches)],
-        "links": [{"source": source, "target": target, "source_port": 1, "target_port": 1,
-                   "capacity_mbps": 1000, "delay_us": 1} for source, target in pairs]})
-    recorder.record_expectation("adding the recording switches", event["outcome"], "OK", event)
-
-    def change_rules(source, destination):
-        while not workload_stopped.wait(0.1):
-            url = generator.choice(client.urls)
-            request = {"bandwidth_mbps": generator.randint(1, 999), "wait_for": "COMMITTED"}
-            if client.call_reservation("resize", url, source, request)["outcome"] == "NOT_FOUND":
-                client.call_reservation("reserve", url, source, {
-                    **request, "source": source, "destination": destination, "max_delay_us": 1})
-            recorder.read_owner(url, source)
-            if generator.random() < 0.04:
-                generator.choice(switches[:-2]).restart()
-
-    def pause_switch():
-        while not workload_stopped.wait(1):
-            switches[-1].pause(generator.uniform(0.2, 0.9))
-
-    def read_topology(partial):
-        while not workload_stopped.wait(0.04):
-            recorder.read_path("topology", generator.choice(client.urls), "/v1/topology",
-                               {"switch": ids[-1], "partial": partial})
-
-    tasks = [(switch.serve_controller, (cluster, controller, stopped))
-             for switch in switches for controller in cluster.controllers.values()]
-    tasks += [(pause_switch, ()), (read_topology, (False,)), (read_topology, (True,))]
-    for target, arguments in tasks + [(change_rules, pair) for pair in pairs[:-1]]:
-        threading.Thread(target=target, args=arguments, daemon=True).start()
+        return struct.pack(
+            "!I4xQ", self.roles[connection][0], 2**64 - 1 if self.generation is None else self.generation
+        )

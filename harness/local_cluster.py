@@ -1,4 +1,4 @@
-"""A local cluster, driven through the command line."""
+"""A cluster of `netquorum local`, which also injects its faults."""
 
 import copy
 import json
@@ -7,15 +7,13 @@ import random
 import shutil
 import socket
 import ssl
-import subprocess
 import tempfile
 
-import network
-import process_faults
-from client import Recorder, get_time, wait_until
-from grpc_client import GrpcClient
-
-LAUNCHER = pathlib.Path(__file__).resolve().parent.parent / "bin" / "netquorum"
+from harness.client import Recorder
+from harness.grpc_client import GrpcClient
+from harness.launcher import LAUNCHER, run_command
+from harness.topology import REGIONS, get_direction, index_directions, reverse_link
+from harness.waiting import get_time, wait_until
 
 
 def find_free_ports(count):
@@ -35,32 +33,36 @@ def find_free_ports(count):
 class LocalCluster:
     """`controllers` holds the entries of cluster.json by id, including those of removed members."""
 
-    def __init__(self, directory, topology, uses_tls=False):
+    def __init__(self, directory, topology, uses_tls, environment):
         self.directory = directory
         self.topology = topology
         self.uses_tls = uses_tls
         self.controllers = {}
-        self._fault_table, self._environment = process_faults.create_fault_table(directory.parent)
+        self._environment = environment
 
     def run_command(self, *arguments, check=True):
         return self.run_launcher(*arguments, "--directory", self.directory, check=check)
 
     def run_launcher(self, *arguments, check=True):
-        result = subprocess.run([LAUNCHER, *map(str, arguments)], env=self._environment,
-                                capture_output=True, text=True, timeout=600, check=False)
-        if check and result.returncode:
-            raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stderr}")
-        return result
+        return run_command(LAUNCHER, *arguments, check=check, env=self._environment)
 
     def start_controllers(self, controller_count):
         topology_file = self.directory.with_name("topology.json")
         topology_file.write_text(json.dumps(self.topology))
         # Unequal delays make the replicas lag, so that a read quorum that is too small shows.
         wan_file = self.directory.with_name("wan.json")
-        wan_file.write_text(json.dumps({"regions": ["region0", "region1", "region2"],
-                                        "round_trip_ms": [[0, 4, 40], [4, 0, 30], [40, 30, 0]]}))
-        self.run_command("local", "up", "--topology", topology_file,
-                         "--controllers", controller_count, "--wan", wan_file, *["--tls"] * self.uses_tls)
+        wan_file.write_text(json.dumps({"regions": REGIONS, "round_trip_ms": [[0, 4, 40], [4, 0, 30], [40, 30, 0]]}))
+        self.run_command(
+            "local",
+            "up",
+            "--topology",
+            topology_file,
+            "--controllers",
+            controller_count,
+            "--wan",
+            wan_file,
+            *["--tls"] * self.uses_tls,
+        )
         self._read_controllers()
 
     def read_credentials(self):
@@ -87,17 +89,20 @@ class LocalCluster:
     def create_controller(self):
         """Runs `init --add`, and lists the controller in cluster.json for `local fault`. Returns its id."""
         number = len(self.controllers) + 1
-        region = f"region{number % 3}"
+        region = REGIONS[number % 3]
         ports = dict(zip(("peer_port", "api_port", "openflow_port"), find_free_ports(3)))
         description = self.directory.with_name("new-controller.json")
         description.write_text(json.dumps({"controllers": [{"host": "127.0.0.1", "region": region, **ports}]}))
         self.run_command("init", description, "--add")
         self._read_controllers()
         self.controllers[f"c{number}"] = {
-            "id": f"c{number}", "region": region, "pid": 0,
+            "id": f"c{number}",
+            "region": region,
+            "pid": 0,
             "api_url": f"{'https' if self.uses_tls else 'http'}://127.0.0.1:{ports['api_port']}",
             "openflow_address": f"127.0.0.1:{ports['openflow_port']}",
-            "data_directory": str(self.directory / f"c{number}" / "data")}
+            "data_directory": str(self.directory / f"c{number}" / "data"),
+        }
         self._write_controllers()
         return f"c{number}"
 
@@ -132,10 +137,9 @@ class LocalCluster:
         shutil.rmtree(self.directory / controller_id / "data")
         shutil.copytree(disk_copy / "data", self.directory / controller_id / "data")
 
-    def get_process_faults(self, controller_id):
-        """Returns the process_faults.Entry of the controller's current process."""
+    def get_pid(self, controller_id):
         self._read_controllers()
-        return self._fault_table[self.controllers[controller_id]["pid"]]
+        return self.controllers[controller_id]["pid"]
 
     def _read_controllers(self):
         description = json.loads((self.directory / "cluster.json").read_text())
@@ -149,8 +153,10 @@ class LocalCluster:
         return [self.controllers[each]["api_url"] for each in ids or self.controllers]
 
     def wait_until_ready(self, recorder, ids=None):
-        return wait_until(lambda: all(recorder.read_path("health", url, "/readyz")["outcome"] == "OK"
-                                      for url in self.get_urls(ids)), 60)
+        return wait_until(
+            lambda: all(recorder.read_path("health", url, "/readyz")["outcome"] == "OK" for url in self.get_urls(ids)),
+            60,
+        )
 
     def inject_fault(self, recorder, fault, ids=()):
         start = get_time()
@@ -158,11 +164,18 @@ class LocalCluster:
         recorder.record_event("fault", start=start, fault=fault, ids=list(ids))
 
     def change_network(self, recorder, state, switch, port=None):
-        links = [link for link in network.index_directions(self.topology).values()
-                 if link["source"] == switch and port in (None, link["source_port"])]
+        links = [
+            link
+            for link in index_directions(self.topology).values()
+            if link["source"] == switch and port in (None, link["source_port"])
+        ]
         start = get_time()
         self.run_command("local", "network", state, switch, *([port] if port else []))
         recorder.record_event(
-            "network", start=start, state=state, switch=switch, port=port,
-            directions=[network.get_direction(each) for link in links
-                        for each in (link, network.reverse_link(link))])
+            "network",
+            start=start,
+            state=state,
+            switch=switch,
+            port=port,
+            directions=[get_direction(each) for link in links for each in (link, reverse_link(link))],
+        )
