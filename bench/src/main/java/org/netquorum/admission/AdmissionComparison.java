@@ -16,7 +16,7 @@ import org.netquorum.history.wire.ReservationValue;
  */
 public record AdmissionComparison(long writeCount, long clusterMbps, long sequentialMbps) {
   /** Sums accepted bandwidth from a sequence of successful writes. */
-  private static final class Tally {
+  private static final class Counts {
     private final Map<String, Long> bandwidthsMbps = new HashMap<>();
     private long acceptedMbps;
 
@@ -30,8 +30,8 @@ public record AdmissionComparison(long writeCount, long clusterMbps, long sequen
   public static AdmissionComparison compareHistory(History history) {
     NetworkIndex network = history.getNetwork();
     SequentialAdmission reference = new SequentialAdmission(network);
-    Tally cluster = new Tally();
-    Tally sequential = new Tally();
+    Counts cluster = new Counts();
+    Counts sequential = new Counts();
     long writeCount = 0;
     for (Entry entry : history.getEntries(Entry.EventCase.CALL)) {
       Call call = entry.getCall();

@@ -20,7 +20,7 @@ final class HealthyWrites {
 
   private final NetworkIndex network;
   private final Measurements measurements;
-  private final BitSet disturbedLinks = new BitSet();
+  private final BitSet faultedLinks = new BitSet();
   private final List<Write> deferredWrites = new ArrayList<>();
   private int unselectedCount;
 
@@ -30,7 +30,7 @@ final class HealthyWrites {
   }
 
   synchronized void excludeLink(int link) {
-    disturbedLinks.set(link);
+    faultedLinks.set(link);
   }
 
   /** Excludes the link, or all links of the switch, that {@code failure} names. */
@@ -60,7 +60,7 @@ final class HealthyWrites {
   synchronized void recordResult(Operation operation, ReservationState waitFor, Result result) {
     if (operation.atMicros() < 0
         || result.reason() != Reason.REASON_UNSPECIFIED
-        || (disturbedLinks.isEmpty() && unselectedCount == 0)
+        || (faultedLinks.isEmpty() && unselectedCount == 0)
         || !isHealthy(result.directions())) {
       return;
     }
@@ -88,7 +88,7 @@ final class HealthyWrites {
 
   private boolean isHealthy(int[] directions) {
     for (int direction : directions) {
-      if (disturbedLinks.get(direction / 2)) {
+      if (faultedLinks.get(direction / 2)) {
         return false;
       }
     }

@@ -71,8 +71,8 @@ final class RestorationTracker {
   private final Measurements measurements;
   private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
   private final SequencedMap<String, Outage> outages = new LinkedHashMap<>();
-  private final RestorationFloor floor = new RestorationFloor();
-  private final RestorationFloor switchoverFloor = new RestorationFloor();
+  private final RestorationLowerBound floor = new RestorationLowerBound();
+  private final RestorationLowerBound switchoverLowerBound = new RestorationLowerBound();
   private final TracePacer pacer = new TracePacer();
   private final IntSet failedElements = new IntOpenHashSet();
   private final Int2LongOpenHashMap repairMicros = new Int2LongOpenHashMap();
@@ -302,7 +302,7 @@ final class RestorationTracker {
     Metric metric = outage.isSwitchover ? Metric.SWITCHOVER : Metric.RESTORE;
     measurements.recordSample(metric, failureMicros, restoredMicros, durationMicros);
     if (outage.isSwitchover) {
-      switchoverFloor.addRestoration(failureMicros, traces);
+      switchoverLowerBound.addRestoration(failureMicros, traces);
       if (isRegional(outage.route)) {
         measurements.recordSample(
             Metric.REGIONAL_SWITCHOVER, failureMicros, restoredMicros, durationMicros);
@@ -348,7 +348,7 @@ final class RestorationTracker {
     counts.put(
         "max_ingress_write_count", (long) ingressWriteCounts.values().intStream().max().orElse(0));
     floor.addToReport(ruleChangesPerSecond, counts);
-    switchoverFloor.addToReport(ruleChangesPerSecond, switchoverCounts);
+    switchoverLowerBound.addToReport(ruleChangesPerSecond, switchoverCounts);
     return new TreeMap<>(Map.of("restoration", counts, "switchover", switchoverCounts));
   }
 }

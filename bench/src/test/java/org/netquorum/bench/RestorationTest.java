@@ -35,8 +35,8 @@ class RestorationTest {
   }
 
   @Test
-  void floorCountsASharedRuleOnceAndOldRulesNever() {
-    RestorationFloor floor = new RestorationFloor();
+  void lowerBoundCountsASharedRuleOnceAndOldRulesNever() {
+    RestorationLowerBound floor = new RestorationLowerBound();
     for (int index = 0; index < 100; index++) {
       floor.addRestoration(
           1000,

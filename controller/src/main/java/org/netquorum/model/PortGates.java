@@ -83,11 +83,6 @@ public final class PortGates {
     return gates;
   }
 
-  /** Returns whether a retired path that starts on the link is freed without its ingress. */
-  public boolean isClosed(int directedLink) {
-    return getGate(directedLink).state() == Gate.State.CLOSED;
-  }
-
   /** Returns whether a port of this present link may hold a gate rule, so that it is unusable. */
   public boolean blocksLink(int directedLink) {
     return blockedLinks.get(directedLink >> 1);

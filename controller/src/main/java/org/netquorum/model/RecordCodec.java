@@ -8,11 +8,6 @@ public final class RecordCodec {
     return new RecordBuffer().encode(record).toArray();
   }
 
-  /** Decodes the record that starts at {@code offset}. */
-  public static ReservationRecord decode(int[] data, int offset) {
-    return new EncodedRecord().wrap(data, offset).decode();
-  }
-
   /** Writes {@code value} to the two ints from {@code offset}. */
   public static void writeLong(int[] data, int offset, long value) {
     data[offset] = (int) (value >> Integer.SIZE);

@@ -34,7 +34,7 @@ final class AssignmentRound {
   private final ControllerStatus[] drainedControllers;
   private final int[] switchCounts = new int[Member.MAX_ID + 1];
   private final Map<Integer, Assignment.Builder> assignments = new TreeMap<>();
-  private final Map<Integer, Long> epochFloors = new TreeMap<>();
+  private final Map<Integer, Long> epochLowerBounds = new TreeMap<>();
   private final LongArrayList keys = new LongArrayList();
 
   AssignmentRound(
@@ -131,7 +131,7 @@ final class AssignmentRound {
   void assignSwitch(int switchIndex, ControllerStatus controller) {
     long replacedEpoch = owners.findReplacedOwner(inventory, switchIndex).epoch();
     if (replacedEpoch > 0 && replacedEpoch >= owners.getOwner(switchIndex).epoch()) {
-      epochFloors.put(switchIndex, replacedEpoch + REPLACEMENT_EPOCH_MARGIN);
+      epochLowerBounds.put(switchIndex, replacedEpoch + REPLACEMENT_EPOCH_MARGIN);
     }
     addToOwnerCount(switchIndex, -1);
     switchCounts[controller.member().id()]++;
@@ -152,7 +152,9 @@ final class AssignmentRound {
 
   ByteString encodeCommand(long basisIndex) {
     OwnershipCommand.Builder command =
-        OwnershipCommand.newBuilder().setBasisIndex(basisIndex).putAllEpochFloors(epochFloors);
+        OwnershipCommand.newBuilder()
+            .setBasisIndex(basisIndex)
+            .putAllEpochLowerBounds(epochLowerBounds);
     assignments.values().forEach(command::addAssignments);
     return command.build().toByteString();
   }

@@ -40,25 +40,25 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   private final List<Consumer<int[]>> listeners = new ArrayList<>();
   private final TokenStateMachine tokens = new TokenStateMachine();
   private volatile AtomicReferenceArray<Owner> owners = new AtomicReferenceArray<>(0);
-  private long epochFloor;
+  private long epochLowerBound;
   private volatile int firstMeterId = MeterIds.MIN_FIRST_ID;
   private volatile int previousFirstMeterId;
 
-  /** Returns a state without owners, in which all future epochs exceed {@code epochFloor}. */
-  public static Snapshot createEmptySnapshot(long epochFloor, int firstMeterId) {
-    return createEmptySnapshot(epochFloor, firstMeterId, /* previousFirstMeterId= */ 0);
+  /** Returns a state without owners, in which all future epochs exceed {@code epochLowerBound}. */
+  public static Snapshot createEmptySnapshot(long epochLowerBound, int firstMeterId) {
+    return createEmptySnapshot(epochLowerBound, firstMeterId, /* previousFirstMeterId= */ 0);
   }
 
   /** {@code previousFirstMeterId} is that of the restored backup. */
   public static Snapshot createEmptySnapshot(
-      long epochFloor, int firstMeterId, int previousFirstMeterId) {
+      long epochLowerBound, int firstMeterId, int previousFirstMeterId) {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
-    if (epochFloor < 0 || epochFloor >= MAX_EPOCH) {
+    if (epochLowerBound < 0 || epochLowerBound >= MAX_EPOCH) {
       throw new IllegalArgumentException(
-          "epoch floor " + epochFloor + " must be in the range 0 to " + (MAX_EPOCH - 1));
+          "epochLowerBound " + epochLowerBound + " must be in the range 0 to " + (MAX_EPOCH - 1));
     }
     return createSnapshot(
-        epochFloor,
+        epochLowerBound,
         firstMeterId,
         previousFirstMeterId,
         new Owner[0],
@@ -72,7 +72,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   /** Returns a bound on every epoch that this cluster, or the one it was restored from, used. */
   public long getMaxEpoch() {
-    return Arrays.stream(copyOwners(0)).mapToLong(Owner::epoch).reduce(epochFloor, Math::max);
+    return Arrays.stream(copyOwners(0)).mapToLong(Owner::epoch).reduce(epochLowerBound, Math::max);
   }
 
   public TokenStateMachine getTokens() {
@@ -119,7 +119,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
         if (assignSwitch(
             switchIndex,
             assignment,
-            command.getEpochFloorsOrDefault(switchIndex, 0),
+            command.getEpochLowerBoundsOrDefault(switchIndex, 0),
             basisIndex,
             index)) {
           changed.add(switchIndex);
@@ -131,7 +131,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   @Override
   public void skipLostIdentifiers(long index, long timeMicros) {
-    epochFloor = IdentifierFloors.computeEpochFloor(getMaxEpoch(), timeMicros);
+    epochLowerBound = IdentifierFloors.computeEpochFloor(getMaxEpoch(), timeMicros);
     int[] assigned =
         IntStream.range(0, owners.length())
             .filter(switchIndex -> getOwner(switchIndex).epoch() > 0)
@@ -148,7 +148,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   @Override
   public Snapshot captureSnapshot() {
     return createSnapshot(
-        epochFloor,
+        epochLowerBound,
         firstMeterId,
         previousFirstMeterId,
         copyOwners(0),
@@ -169,7 +169,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
             .toArray(Owner[]::new);
     return () -> {
       Owner[] previous = copyOwners(loaded.length);
-      epochFloor = snapshot.getEpochFloor();
+      epochLowerBound = snapshot.getEpochLowerBound();
       firstMeterId = snapshot.getFirstMeterId();
       previousFirstMeterId = snapshot.getPreviousFirstMeterId();
       owners = new AtomicReferenceArray<>(loaded);
@@ -182,7 +182,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   }
 
   private static Snapshot createSnapshot(
-      long epochFloor,
+      long epochLowerBound,
       int firstMeterId,
       int previousFirstMeterId,
       Owner[] owners,
@@ -190,7 +190,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
     return output -> {
       OwnershipSnapshot.Builder snapshot =
           OwnershipSnapshot.newBuilder()
-              .setEpochFloor(epochFloor)
+              .setEpochLowerBound(epochLowerBound)
               .setFirstMeterId(firstMeterId)
               .setPreviousFirstMeterId(previousFirstMeterId)
               .setTokens(tokens);
@@ -208,7 +208,11 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   /** A compare-and-set: fails if the owner changed after {@code basisIndex}. */
   private boolean assignSwitch(
-      int switchIndex, Assignment assignment, long switchEpochFloor, long basisIndex, long index) {
+      int switchIndex,
+      Assignment assignment,
+      long switchEpochLowerBound,
+      long basisIndex,
+      long index) {
     int controllerId = assignment.getControllerId();
     if (switchIndex < 0
         || switchIndex >= MAX_SWITCH_COUNT
@@ -217,7 +221,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
       return false;
     }
     Owner previous = getOwner(switchIndex);
-    long epoch = Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1;
+    long epoch = Math.max(previous.epoch(), Math.max(epochLowerBound, switchEpochLowerBound)) + 1;
     if (previous.index() > basisIndex || epoch > MAX_EPOCH) {
       return false;
     }

@@ -226,8 +226,8 @@ public final class HealthMonitor implements PeerHealth {
   private void assessSelf(int reportedMillis, long nowNanos) {
     if (reportedMillis > 0) {
       if (announcedMillis == 0) {
-        boolean isRelapse = holdNanos > 0 && nowNanos - lastSlowNanos < 2 * MAX_HOLD_NANOS;
-        holdNanos = isRelapse ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
+        boolean isRecurrence = holdNanos > 0 && nowNanos - lastSlowNanos < 2 * MAX_HOLD_NANOS;
+        holdNanos = isRecurrence ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
       }
       lastSlowNanos = nowNanos;
       announcedMillis = reportedMillis;

@@ -23,13 +23,13 @@ final class LeaderRule {
   private LeaderRule() {}
 
   static Choice<String> chooseRegion(
-      Measurements input, Choice<String> choice, Liveness liveness, LeaderTenure tenure) {
+      Measurements input, Choice<String> choice, Liveness liveness, LeaderHoldDown holdDown) {
     long nowNanos = input.nowNanos();
     Region leader = input.getRegion(input.localRegion());
 
     boolean regionLost = input.regions().stream().anyMatch(region -> region.liveCount() == 0);
-    if (!tenure.hasElapsed(nowNanos)
-        || nowNanos - liveness.changedNanos() < LeaderTenure.BASE_NANOS
+    if (!holdDown.hasElapsed(nowNanos)
+        || nowNanos - liveness.changedNanos() < LeaderHoldDown.BASE_NANOS
         || (regionLost && nowNanos - liveness.failureNanos() < REGION_LOSS_NANOS)
         || input.regions().stream().allMatch(region -> region.report().recentWriteCount() == 0)) {
       return choice.cancelPending();

@@ -31,14 +31,14 @@ final class PolicyFunction {
           });
     }
     Choice<String> leaderRegion = previous.leaderRegion().observeValue(input.localRegion());
-    LeaderTenure tenure = previous.tenure().observeLeader(input.leaderId(), input.nowNanos());
+    LeaderHoldDown holdDown = previous.holdDown().observeLeader(input.leaderId(), input.nowNanos());
     long evaluatedNanos = previous.leaderEvaluatedNanos();
     if (!input.leading()) {
       leaderRegion = Choice.create(input.localRegion(), "elected", input.nowNanos());
     } else if (input.nowNanos() - evaluatedNanos >= LEADER_PERIOD_NANOS) {
-      leaderRegion = LeaderRule.chooseRegion(input, leaderRegion, liveness, tenure);
+      leaderRegion = LeaderRule.chooseRegion(input, leaderRegion, liveness, holdDown);
       evaluatedNanos = input.nowNanos();
     }
-    return new PolicyState(sizes, leaderRegion, evaluatedNanos, tenure, liveness, lateness);
+    return new PolicyState(sizes, leaderRegion, evaluatedNanos, holdDown, liveness, lateness);
   }
 }

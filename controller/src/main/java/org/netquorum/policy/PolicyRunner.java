@@ -218,7 +218,7 @@ public final class PolicyRunner {
   }
 
   private boolean isAwaitingFirstLeader() {
-    return state.tenure().leaderId() == 0;
+    return state.holdDown().leaderId() == 0;
   }
 
   private List<Integer> rankCandidates(Measurements input) {

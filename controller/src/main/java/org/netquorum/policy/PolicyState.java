@@ -11,7 +11,7 @@ record PolicyState(
     Map<StateClass, Choice<QuorumSize>> sizes,
     Choice<String> leaderRegion,
     long leaderEvaluatedNanos,
-    LeaderTenure tenure,
+    LeaderHoldDown holdDown,
     Liveness liveness,
     ViewLateness viewLateness) {
 
@@ -24,7 +24,7 @@ record PolicyState(
         sizes,
         Choice.create(localRegion, "elected", nowNanos),
         nowNanos,
-        LeaderTenure.NONE,
+        LeaderHoldDown.NONE,
         Liveness.createInitial(nowNanos),
         ViewLateness.createInitial(nowNanos));
   }
@@ -34,7 +34,7 @@ record PolicyState(
     Map<StateClass, Choice<QuorumSize>> changed = new EnumMap<>(sizes);
     changed.put(stateClass, Choice.create(size, reason, nowNanos));
     return new PolicyState(
-        changed, leaderRegion, leaderEvaluatedNanos, tenure, liveness, viewLateness);
+        changed, leaderRegion, leaderEvaluatedNanos, holdDown, liveness, viewLateness);
   }
 
   Choice<QuorumSize> getChoice(StateClass stateClass) {

@@ -105,16 +105,17 @@ final class StrongRule {
             0,
             getFailoverCostMillis(input, model, target)
                 - getFailoverCostMillis(input, model, current));
-    boolean gainful =
+    boolean hasSufficientGain =
         model.getCertainGainMillis(current, target, WRITE_WEIGHT) - addedRiskMillis
             >= Math.max(MINIMUM_GAIN_MILLIS, MINIMUM_GAIN_RATIO * currentMillis);
     // As after an operator unpins a class in a cluster whose controllers are all near each other.
-    boolean needless = model.getTotalDemand().reads() > 0 && isMajorityNear(input, model);
-    boolean premature =
+    boolean isMajoritySufficient =
+        model.getTotalDemand().reads() > 0 && isMajorityNear(input, model);
+    boolean isRaiseDeferred =
         state.readAgeNanos() > SUSTAINED_READ_NANOS
             || liveness.isRecovering()
             || liveness.changedNanos() == nowNanos;
-    if (!(gainful || overBudget || needless) || (raise && premature)) {
+    if (!(hasSufficientGain || overBudget || isMajoritySufficient) || (raise && isRaiseDeferred)) {
       return choice.cancelPending();
     }
     Supplier<String> reason =

@@ -34,10 +34,10 @@ final class WeakRule {
       effect = "the local feed is late, so reads consult a second replica";
     } else if (strictAllowed
         && strict.read() <= regionCount
-        && isAffordable(input, previous, strict.write())) {
+        && isWithinBudget(input, previous, strict.write())) {
       target = strict;
       effect = "every read intersects every write";
-    } else if (isAffordable(input, previous, regionalWrite)) {
+    } else if (isWithinBudget(input, previous, regionalWrite)) {
       target = new QuorumSize(regionalWrite, 1);
       effect = "writes are acknowledged within the region";
     } else {
@@ -76,7 +76,8 @@ final class WeakRule {
   }
 
   /** A raise must fit half of the budget, so that a rate near the limit does not oscillate. */
-  private static boolean isAffordable(Measurements input, Choice<QuorumSize> previous, int write) {
+  private static boolean isWithinBudget(
+      Measurements input, Choice<QuorumSize> previous, int write) {
     double budget =
         write > previous.value().write() ? MESSAGES_PER_SECOND / 2 : MESSAGES_PER_SECOND;
     return input.eventsPerSecond() * 2 * (write - 1) <= budget;

@@ -81,7 +81,7 @@ public final class StateLimit {
                   InventoryChanges.countSwitches(base, change),
                   InventoryChanges.countLinks(base, change),
                   state.getSize().getRecordCount(),
-                  describeHeapAndRemedy()));
+                  describeHeapAndResolution()));
     }
     return null;
   }
@@ -93,10 +93,10 @@ public final class StateLimit {
   private String describeReservations() {
     return "the cluster holds %d reservations, and the limit is %d for %s"
         .formatted(
-            state.getSize().getRecordCount(), getReservationLimit(), describeHeapAndRemedy());
+            state.getSize().getRecordCount(), getReservationLimit(), describeHeapAndResolution());
   }
 
-  private String describeHeapAndRemedy() {
+  private String describeHeapAndResolution() {
     Heap heap = smallestHeap.get();
     return "the smallest heap, %d MiB on %s"
             .formatted(heap.getSizeBytes() >> 20, Member.formatId(heap.getControllerId()))

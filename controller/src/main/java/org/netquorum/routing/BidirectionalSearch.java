@@ -95,8 +95,8 @@ final class BidirectionalSearch {
   private void runSearch(long weightLimit) {
     bestWeight = weightLimit;
     meetingSwitch = -1;
-    climbToCore(backward, destination);
-    climbToCore(forward, source);
+    relaxUpwardEdges(backward, destination);
+    relaxUpwardEdges(forward, source);
     enterCore(forward, backward);
     enterCore(backward, forward);
     // The potentials in the two keys cancel, so their sum bounds every path not yet seen.
@@ -116,7 +116,7 @@ final class BidirectionalSearch {
    * Labels the switches above {@code start}. They form a chain in the elimination tree, which is a
    * topological order, so this needs no queue.
    */
-  private void climbToCore(Frontier frontier, int start) {
+  private void relaxUpwardEdges(Frontier frontier, int start) {
     frontier.reset();
     frontier.setLabel(start, 0, SearchGraph.NO_ARC);
     int[] targets = graph.adjacentSwitches();

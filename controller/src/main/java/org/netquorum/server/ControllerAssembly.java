@@ -26,7 +26,7 @@ import org.netquorum.reservation.RemovalBarrier;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.ProposalExchange;
 import org.netquorum.reservation.manager.ReservationManager;
-import org.netquorum.reservation.state.LocalRuleBudget;
+import org.netquorum.reservation.state.LocalRuleMemoryLimit;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
@@ -242,7 +242,7 @@ public final class ControllerAssembly {
             config.meterBurst(),
             config.handoffTable(),
             flowCacheLag,
-            new LocalRuleBudget(
+            new LocalRuleMemoryLimit(
                 reservationState,
                 () -> new MemoryBudget(environment.getMaxHeapBytes(), log.getMembers().size())));
     usageReader =

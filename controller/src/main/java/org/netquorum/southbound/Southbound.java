@@ -21,7 +21,7 @@ import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.RuleBudget;
+import org.netquorum.model.RuleMemoryLimit;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.TableLimitListener;
@@ -86,7 +86,7 @@ public final class Southbound {
       MeterBurst meterBurst,
       HandoffTable handoffTable,
       Supplier<FlowCacheLag> flowCacheLag,
-      RuleBudget ruleBudget) {
+      RuleMemoryLimit ruleMemoryLimit) {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
     this.log = log;
@@ -138,7 +138,7 @@ public final class Southbound {
                 toStateThread.execute(
                     () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
-            new OrphanRuleLimiter(ruleBudget::getMaxSurplusRuleCount),
+            new OrphanRuleLimiter(ruleMemoryLimit::getMaxOrphanRuleCount),
             linkProbes);
     ownedSwitches = new OwnedSwitches(context, publishedConditions);
     sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);
@@ -156,7 +156,7 @@ public final class Southbound {
             toSwitchThread,
             ownedSwitches,
             sessions::onInventoryChanged,
-            ruleBudget);
+            ruleMemoryLimit);
   }
 
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */

@@ -192,8 +192,9 @@ final class PeerEndpoint {
 
   boolean shouldAccept(int peerId) {
     PeerConnection dialed = peers[peerId].dialed;
-    boolean ownDialWins = settings.localId() < peerId && dialed != null && dialed.isAwaitingHello();
-    return running && !ownDialWins;
+    boolean prefersOwnConnection =
+        settings.localId() < peerId && dialed != null && dialed.isAwaitingHello();
+    return running && !prefersOwnConnection;
   }
 
   void onEstablished(PeerConnection connection) {

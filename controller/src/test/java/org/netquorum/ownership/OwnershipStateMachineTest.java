@@ -54,7 +54,7 @@ class OwnershipStateMachineTest {
   }
 
   @Test
-  void epochsStayAboveTheFloorAndWithinTheExactRangeOfJson() throws IOException {
+  void epochsStayAboveTheLowerBoundAndWithinTheExactRangeOfJson() throws IOException {
     loadSnapshot(OwnershipStateMachine.createEmptySnapshot(OwnershipStateMachine.MAX_EPOCH - 1, 1));
     loadSnapshot(state.captureSnapshot());
     assignSwitches(1, 0, 1, 0);

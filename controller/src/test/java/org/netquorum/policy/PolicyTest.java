@@ -339,11 +339,11 @@ class PolicyTest {
   @Test
   void tenureGrowsWithRepeatedChangesOfLeaderAndIsResetByALongOne() {
     long second = 1_000_000_000;
-    LeaderTenure tenure = LeaderTenure.NONE;
+    LeaderHoldDown holdDown = LeaderHoldDown.NONE;
     List<Long> minimumSeconds = new ArrayList<>();
     for (long changeSecond : new long[] {0, 10, 50, 210, 510, 1110}) {
-      tenure = tenure.observeLeader(tenure.leaderId() + 1, changeSecond * second);
-      minimumSeconds.add(tenure.minimumNanos() / second);
+      holdDown = holdDown.observeLeader(holdDown.leaderId() + 1, changeSecond * second);
+      minimumSeconds.add(holdDown.minimumNanos() / second);
     }
     assertEquals(List.of(10L, 40L, 160L, 300L, 300L, 10L), minimumSeconds);
   }

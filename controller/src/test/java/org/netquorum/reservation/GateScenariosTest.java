@@ -245,7 +245,7 @@ class GateScenariosTest {
     assertEquals(FREE, listBookings());
     assertNull(getRecord());
     assertEquals(Gate.State.CLOSING, getFirstGate().state());
-    assertTrue(cluster.getState().getGates().isClosed(2));
+    assertEquals(Gate.State.CLOSED, cluster.getState().getGates().getGate(2).state());
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.model.Gate;
 import org.netquorum.model.PortGates;
 
 /** WRONG-240: a removed link that has a carrier delivers until its paths have left. */
@@ -61,7 +61,7 @@ class RemovalContinuityTest extends ThreeRouteFixture {
     if (unplugsLink) {
       deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
       deployment.getEvents().runFor(5000);
-      assertTrue(getGates().isClosed(2 * FIRST_LINK_OF_X));
+      assertEquals(Gate.State.CLOSED, getGates().getGate(2 * FIRST_LINK_OF_X).state());
     } else {
       getSwitch("a").setPaused(false);
       assertMovedWithoutLoss();

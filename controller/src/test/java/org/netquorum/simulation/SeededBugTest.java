@@ -45,7 +45,7 @@ class SeededBugTest {
           ReadyStandbys ~ SLOW_SWITCH ~ confirm a standby path by the hops of the primary one ~ southbound/rules/IngressState \
             ~ leg.role().isStandby() ? standbyHops : hops ~ hops
           SingleOwner ~ KILL_PROCESS ~ keep the epoch at a change of owner ~ ownership/OwnershipStateMachine \
-            ~ Math.max(previous.epoch(), Math.max(epochFloor, switchEpochFloor)) + 1 ~ epochFloor + 1
+            ~ Math.max(previous.epoch(), Math.max(epochLowerBound, switchEpochLowerBound)) + 1 ~ epochLowerBound + 1
           BoundedViews ~ LINK_FAILURE ~ label every view as new ~ view/read/ReplyLabel \
             ~ return ageMillis; ~ return 0;
           MinorityRefusal ~ PARTITION ~ refuse definitely without a quorum ~ reservation/ReservationLog \

@@ -39,7 +39,7 @@ import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.RuleBudget;
+import org.netquorum.model.RuleMemoryLimit;
 import org.netquorum.model.SharedRuleTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchCondition;
@@ -59,7 +59,7 @@ public final class FakeController
         PeerChannel,
         PeerHealth,
         SwitchObserver,
-        RuleBudget {
+        RuleMemoryLimit {
   final int id;
   final PausableScheduler scheduler;
   final Southbound southbound;
@@ -445,7 +445,7 @@ public final class FakeController
   }
 
   @Override
-  public long getMaxSurplusRuleCount() {
+  public long getMaxOrphanRuleCount() {
     return ruleCapacity;
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.HandoffTable;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -57,7 +58,7 @@ class RuleFormTest {
   }
 
   private void createSwitches(Dialect dialect) {
-    pipeline = new Pipeline(dialect, Pipeline.DEFAULT_HANDOFF_TABLE);
+    pipeline = new Pipeline(dialect, HandoffTable.DEFAULT.number());
     for (int index = 0; index < SWITCH_COUNT; index++) {
       SwitchTables tables = new SwitchTables(new EventQueue(), new IsolatedDevice());
       if (dialect == Dialect.OPEN_VSWITCH) {

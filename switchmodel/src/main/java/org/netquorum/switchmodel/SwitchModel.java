@@ -133,10 +133,6 @@ public final class SwitchModel {
     return hasFlowCache() ? table.listCachedRules() : listRules();
   }
 
-  public @Nullable FlowRule findRule(int tableId, int priority, FlowMatch match) {
-    return table.findRule(tableId, priority, match);
-  }
-
   /** Returns whether the state of a port can change the output of a packet. */
   public boolean hasFailoverGroup() {
     return !groups.isEmpty()

@@ -66,11 +66,6 @@ final class Element {
     }
   }
 
-  /** Adds the value unless this element has one for {@code key}. */
-  void addDefault(String key, String value) throws InvalidFileException {
-    addDefaults(List.of(new Field(key, value)));
-  }
-
   /** Adds the attributes that this element lacks. A list is one attribute, and so never merged. */
   void addDefaults(List<Field> defaults) throws InvalidFileException {
     for (Field field : defaults.stream().filter(field -> !hasValue(field.key())).toList()) {

@@ -231,7 +231,7 @@ public final class LeaderRole implements Role {
     if (!newest.voters().contains(replica.getLocalId())
         && replica.hasCommittedInTerm()
         && newest.index() <= replica.commitTracker().getCommitIndex()) {
-      transfer.appointSuccessor(this::canLead);
+      transfer.selectSuccessor(this::canLead);
       sendBatch();
       transitions.becomeCandidate(CandidateRole.RETRY_NANOS);
       return;
@@ -391,21 +391,22 @@ public final class LeaderRole implements Role {
     long maxBytes = replica.options().limits().getAdmissionWindowBytes();
     windowBytes = Math.min(windowBytes + newBytes, maxBytes);
     long uncommittedBytes = replica.log().getCache().getBytesAfter(commitTracker.getCommitIndex());
-    long freeBytes = Math.min(windowBytes - uncommittedBytes, maxBytes - getUnsettledBytes());
+    long freeBytes = Math.min(windowBytes - uncommittedBytes, maxBytes - getUnevictableBytes());
     blocks.grantCredit(transfer.isLogClosed() ? 0 : freeBytes, windowBytes);
   }
 
   private boolean canAppendProposals() {
     return getQueuedBytes() > 0
         && !transfer.isLogClosed()
-        && getUnsettledBytes() < replica.options().limits().getWindowBytes();
+        && getUnevictableBytes() < replica.options().limits().getWindowBytes();
   }
 
   /** Returns the size of the entries that cannot be evicted: the unapplied or unsynced ones. */
-  private long getUnsettledBytes() {
+  private long getUnevictableBytes() {
     LocalLog log = replica.log();
-    long settledIndex = Math.min(replica.commitTracker().getAppliedIndex(), log.getDurableIndex());
-    return log.getCache().getBytesAfter(settledIndex);
+    long evictableIndex =
+        Math.min(replica.commitTracker().getAppliedIndex(), log.getDurableIndex());
+    return log.getCache().getBytesAfter(evictableIndex);
   }
 
   private void updateReplicas() {

@@ -106,7 +106,7 @@ public final class LeadershipTransfer {
   }
 
   /** Names the most preferred ready voter as the successor in the next append. */
-  public void appointSuccessor(IntPredicate readyReplica) {
+  public void selectSuccessor(IntPredicate readyReplica) {
     findSuccessor(readyReplica).ifPresent(this::closeLog);
   }
 

@@ -57,7 +57,7 @@ public final class PeerRegistry {
   private final BitSet duplicatedIds = new BitSet();
 
   /** The peers whose last announcement named a forked or a duplicated controller. */
-  private final BitSet alarmingIds = new BitSet();
+  private final BitSet faultReporterIds = new BitSet();
 
   private List<Member> previousMembers = List.of();
   private long tickCount;
@@ -106,7 +106,7 @@ public final class PeerRegistry {
     peer.reachableUntilTick = tickCount + Timing.DISCOVERY_TICKS;
     if (message.hasAnnouncement()) {
       peer.announcement = message.getAnnouncement();
-      alarmingIds.set(
+      faultReporterIds.set(
           id, peer.announcement.getForkedIdsCount() + peer.announcement.getDuplicateIdsCount() > 0);
       if (!hasSameFloor(peer)) {
         dueIds.set(id);
@@ -215,7 +215,9 @@ public final class PeerRegistry {
   private List<Integer> mergeAnnouncedIds(
       List<Integer> localIds, Function<Announcement, List<Integer>> field) {
     Set<Integer> ids = new TreeSet<>(localIds);
-    for (int id = alarmingIds.nextSetBit(0); id >= 0; id = alarmingIds.nextSetBit(id + 1)) {
+    for (int id = faultReporterIds.nextSetBit(0);
+        id >= 0;
+        id = faultReporterIds.nextSetBit(id + 1)) {
       if (isAgreeing(id) && filter.isAdmitted(id)) {
         ids.addAll(field.apply(peers[id].announcement));
       }

@@ -1,134 +1,41 @@
 package org.netquorum.reservation.inventory;
 
 import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.api.ApiException;
 import org.netquorum.api.ListDrainsResponse;
-import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Grant;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.DecisionListener;
-import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryFences;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.state.WireValues;
-import org.netquorum.reservation.wire.DetourPlan;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
-import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.StoredTenant;
-import org.netquorum.runtime.ProposalTracker;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.runtime.WorkClass;
 import org.netquorum.runtime.WriteFence;
 
-/**
- * Applies one topology or removal at a time to the inventory. The change is computed off the log
- * thread and proposed in chunks, so that a large topology delays neither heartbeats nor other
- * writes. If it breaks paths, it is proposed with their detours.
- */
+/** Translates the API's writes to the inventory into loads, which one runner applies in turn. */
 public final class InventoryLoader implements DecisionListener {
-  private static final int MAX_ATTEMPTS = 4;
-
-  /** A chunk is large, and deciding the last one builds a whole inventory. */
-  private static final long CHUNK_TIMEOUT_NANOS = 6 * ProposalTracker.TIMEOUT_NANOS;
-
-  /** Ends a load whose write quorum does not answer, within the timeout of an HTTP call. */
-  private static final long LOAD_TIMEOUT_NANOS = 55_000_000_000L;
-
-  /** An upload aims to end this long before that timeout. */
-  private static final long UPLOAD_MARGIN_NANOS = 10_000_000_000L;
-
-  private static final long CONFIRMATION_TIMEOUT_NANOS = 1_000_000_000L;
-
-  /** A removal replies after this time even if a neighbor has not confirmed its gate. */
-  private static final long GATE_TIMEOUT_NANOS = 4_000_000_000L;
-
-  private static final long CONFIRMATION_POLL_NANOS = 20_000_000L;
-
-  private static final class Load {
-    final WriteFence fence;
-    final LongSupplier hashRequest;
-    final Function<Inventory, LongList> collectKeys;
-    final Function<Inventory, InventoryChange> computeChange;
-    final CompletableFuture<InventoryUpdate> reply;
-    final ChunkSizer sizer = new ChunkSizer();
-    ByteString data = ByteString.EMPTY;
-    boolean isDryRun;
-    boolean isForced;
-    boolean isFenceOnly;
-    long deadlineNanos;
-    long requestKey;
-    LongList writtenKeys = LongList.of();
-
-    /** The answer to the removal of an absent element, once its fence is raised. */
-    @Nullable ApiException absence;
-
-    Inventory base = Inventory.EMPTY;
-    List<Integer> removedLinks = List.of();
-    @Nullable DetourPlan detourPlan;
-    @Nullable InventoryChunk awaitedChunk;
-    int proposedBytes;
-    long chunkStartNanos;
-    int attemptCount;
-
-    /** Last chunks that the log accepted and the state machine has not applied. */
-    int unresolvedCount;
-
-    Load(
-        WriteFence fence,
-        LongSupplier hashRequest,
-        Function<Inventory, LongList> collectKeys,
-        Function<Inventory, InventoryChange> computeChange,
-        CompletableFuture<InventoryUpdate> reply) {
-      this.fence = fence;
-      this.hashRequest = hashRequest;
-      this.collectKeys = collectKeys;
-      this.computeChange = computeChange;
-      this.reply = reply;
-    }
-
-    void fail(Throwable error) {
-      reply.completeExceptionally(
-          unresolvedCount == 0
-              ? error
-              : new ApiException(
-                  Reason.OUTCOME_UNKNOWN,
-                  "the inventory change may have been applied; repeat the request ("
-                      + error.getMessage()
-                      + ")"));
-    }
-  }
-
   private final ReservationLog log;
   private final ReservationStateMachine state;
-  private final StateLimit stateLimit;
   private final PathPlanner planner;
-  private final IntPredicate hasAbandonedPath;
-  private final Scheduler scheduler;
   private final Executor backgroundPool;
-  private final RandomGenerator random;
-  private @Nullable Load current;
+  private final InventoryLoadRunner runner;
 
   /** {@code hasAbandonedPath} selects the directed links whose paths a removal waits for. */
   public InventoryLoader(
@@ -142,43 +49,32 @@ public final class InventoryLoader implements DecisionListener {
       RandomGenerator random) {
     this.log = log;
     this.state = state;
-    this.stateLimit = stateLimit;
     this.planner = planner;
-    this.hasAbandonedPath = hasAbandonedPath;
-    this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
-    this.random = random;
-    scheduler.repeat(1_000_000_000L, this::expireLoad);
-  }
-
-  private void expireLoad() {
-    if (current != null && scheduler.getNanos() > current.deadlineNanos) {
-      current.reply.completeExceptionally(
-          new ApiException(
-              Reason.OUTCOME_UNKNOWN,
-              "the inventory change timed out, and may have been applied; repeat the request"));
-    }
+    runner =
+        new InventoryLoadRunner(
+            log, state, stateLimit, planner, hasAbandonedPath, scheduler, backgroundPool, random);
   }
 
   public void loadTopology(
       Topology topology, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
     List<String> memberRegions = log.getMemberRegions();
-    Load load =
-        new Load(
+    InventoryLoad load =
+        new InventoryLoad(
             fence,
             () -> Hashing.murmur3_128().hashBytes(topology.toByteArray()).asLong(),
             _ -> WrittenElements.collectTopology(topology),
             base -> TopologyMerger.computeChange(base, topology, memberRegions),
             reply);
-    startLoad(load, topology.getDryRun(), topology.getForce());
+    runner.startLoad(load, topology.getDryRun(), topology.getForce());
   }
 
   public void removeLink(
       RemoveLinkRequest request, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
     String switchId = request.getSwitch();
     int port = request.getPort();
-    startLoad(
-        new Load(
+    runner.startLoad(
+        new InventoryLoad(
             fence,
             () -> InventoryFences.computeKey(switchId, port),
             base -> WrittenElements.collectRemoval(base, switchId, port),
@@ -196,8 +92,8 @@ public final class InventoryLoader implements DecisionListener {
   public void removeSwitch(
       RemoveSwitchRequest request, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
     String id = request.getId();
-    startLoad(
-        new Load(
+    runner.startLoad(
+        new InventoryLoad(
             fence,
             () -> InventoryFences.computeKey(id, 0),
             base -> WrittenElements.collectRemoval(base, id, 0),
@@ -227,16 +123,16 @@ public final class InventoryLoader implements DecisionListener {
     DrainChanges drain = new DrainChanges(switchId, port, isDrained);
     long requestKey =
         ReservationKeys.hashValues(InventoryFences.computeKey(switchId, port), isDrained ? 1 : 0);
-    startLoad(
-        new Load(fence, () -> requestKey, drain::collectKeys, drain::computeChange, reply),
+    runner.startLoad(
+        new InventoryLoad(fence, () -> requestKey, drain::collectKeys, drain::computeChange, reply),
         /* isDryRun= */ false,
         /* isForced= */ false);
   }
 
   public void putTenant(
       StoredTenant tenant, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
-    startLoad(
-        new Load(
+    runner.startLoad(
+        new InventoryLoad(
             fence,
             () -> Hashing.murmur3_128().hashBytes(tenant.toByteArray()).asLong(),
             _ -> LongList.of(TenantChanges.computeKey(tenant.getName())),
@@ -249,8 +145,8 @@ public final class InventoryLoader implements DecisionListener {
   public void removeTenant(
       String name, WriteFence fence, CompletableFuture<InventoryUpdate> reply) {
     long key = TenantChanges.computeKey(name);
-    startLoad(
-        new Load(
+    runner.startLoad(
+        new InventoryLoad(
             fence,
             () -> key,
             _ -> LongList.of(key),
@@ -274,326 +170,8 @@ public final class InventoryLoader implements DecisionListener {
         progress -> progress.encodeResponse(planner, grant), backgroundPool);
   }
 
-  private void startLoad(Load load, boolean isDryRun, boolean isForced) {
-    load.isDryRun = isDryRun;
-    load.isForced = isForced;
-    if (current != null && !current.reply.isDone()) {
-      load.reply.completeExceptionally(
-          new ApiException(
-              Reason.OVERLOADED,
-              "this controller is applying another inventory change; retry later"));
-      return;
-    }
-    current = load;
-    load.deadlineNanos = scheduler.getNanos() + LOAD_TIMEOUT_NANOS;
-    load.reply.whenCompleteAsync(
-        (_, _) -> current = load.equals(current) ? null : current, scheduler);
-    startAttempt(load);
-  }
-
-  /** Counts an attempt, and returns false after failing {@code load} if it has none left. */
-  private boolean tryCountAttempt(Load load) {
-    if (++load.attemptCount > MAX_ATTEMPTS) {
-      load.fail(
-          log.isReady()
-              ? new ApiException(
-                  Reason.OVERLOADED,
-                  "the inventory change did not apply in "
-                      + MAX_ATTEMPTS
-                      + " attempts; retry later")
-              : ReservationLog.createNoQuorumError());
-      return false;
-    }
-    return true;
-  }
-
-  private void startAttempt(Load load) {
-    load.awaitedChunk = null;
-    load.detourPlan = null;
-    if (!tryCountAttempt(load)) {
-      return;
-    }
-    CompletableFuture<Inventory> base = new CompletableFuture<>();
-    // The change must not be refused for a booking that an earlier reply reported as freed.
-    log.readState(base, () -> base.complete(state.getInventory()));
-    base.thenApplyAsync(
-            inventory -> {
-              load.requestKey = load.fence.isFromCaller() ? load.hashRequest.getAsLong() : 0;
-              load.writtenKeys = load.collectKeys.apply(inventory);
-              return load.computeChange.apply(inventory);
-            },
-            backgroundPool)
-        .whenCompleteAsync(
-            (change, failure) -> {
-              if (failure != null) {
-                Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-                if (cause instanceof ApiException error
-                    && error.getReason() == Reason.NOT_FOUND
-                    && !load.isDryRun) {
-                  load.absence = error;
-                  proposeFences(load, base.resultNow());
-                  return;
-                }
-                // A refusal reveals the inventory that it was computed on.
-                replyWhenVisible(
-                    load,
-                    base.isCompletedExceptionally() ? 0 : base.resultNow().getLogIndex(),
-                    () -> load.fail(cause));
-                return;
-              }
-              load.base = base.resultNow();
-              checkChange(load, change);
-            },
-            scheduler);
-  }
-
-  private void checkChange(Load load, InventoryChange change) {
-    ApiException excess = stateLimit.findInventoryRefusal(load.base, change);
-    if (excess != null) {
-      replyWhenVisible(load, log.getAppliedIndex(), () -> load.fail(excess));
-      return;
-    }
-    if (InventoryChanges.isEmpty(change)
-        && change.getTenantsCount() + change.getRemovedTenantsCount() == 0) {
-      if (load.isDryRun) {
-        complete(load, load.base, ChangeImpact.NONE);
-      } else {
-        proposeFences(load, load.base);
-      }
-      return;
-    }
-    InventoryRefusal refusal = load.isDryRun ? state.findRefusal(change) : null;
-    if (refusal != null) {
-      handleRefusal(load, refusal, log.getAppliedIndex());
-    } else if (DetourPlanner.canBreakPaths(load.base, change)) {
-      planDetours(load, change);
-    } else if (load.isDryRun) {
-      complete(load, InventoryChanges.previewChange(load.base, change), ChangeImpact.NONE);
-    } else {
-      proposeChange(load, change);
-    }
-  }
-
-  private void planDetours(Load load, InventoryChange change) {
-    boolean isRemoval = change.getRemovedLinksCount() > 0;
-    long index = log.getAppliedIndex();
-    var detours =
-        new DetourPlanner(planner, state.copyState(), stateLimit.getBudget(), load.reply::isDone);
-    CompletableFuture.runAsync(() -> detours.planDetours(change), backgroundPool)
-        .whenCompleteAsync(
-            (_, failure) -> {
-              if (failure != null) {
-                load.fail(failure);
-                return;
-              }
-              // The dry run of a removal lists what that of a load would refuse.
-              ApiException refusal =
-                  load.isForced ? null : detours.findRefusal(load.isDryRun && isRemoval);
-              if (refusal != null) {
-                replyWhenVisible(load, index, () -> load.fail(refusal));
-              } else if (load.isDryRun) {
-                Inventory preview = InventoryChanges.previewChange(load.base, change);
-                replyWhenVisible(load, index, () -> complete(load, preview, detours.getImpact()));
-              } else if (!load.reply.isDone()) {
-                load.detourPlan = detours.encodePlan(load.isForced);
-                proposeChange(load, change);
-              }
-            },
-            scheduler);
-  }
-
-  /**
-   * Only raises the fences, so that no earlier write takes effect later. That the request changes
-   * nothing is known only for {@code base}.
-   */
-  private void proposeFences(Load load, Inventory base) {
-    proposeChange(
-        load,
-        InventoryChange.newBuilder()
-            .setFenceOnly(true)
-            .setBaseRevision(base.getRevision())
-            .build());
-  }
-
-  private void proposeChange(Load load, InventoryChange change) {
-    load.isFenceOnly = change.getFenceOnly();
-    load.removedLinks = change.getRemovedLinksList();
-    load.data = change.toBuilder().addAllWrittenKeys(load.writtenKeys).build().toByteString();
-    Runnable propose =
-        () -> proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
-    if (change.getRemovedSwitchesCount() == 0) {
-      propose.run();
-    } else {
-      // This controller has applied every removal in the base, and a later one causes a conflict.
-      log.runAfterRemovalPause(() -> {
-        if (!load.reply.isDone()) {
-          propose.run();
-        }
-      });
-    }
-  }
-
-  private void proposeChunk(Load load, long uploadId, int sequence, int offset) {
-    int end = Math.min(load.data.size(), offset + load.sizer.getSizeBytes());
-    InventoryChunk chunk =
-        InventoryChunk.newBuilder()
-            .setUploadId(uploadId)
-            .setSequence(sequence)
-            .setLast(end == load.data.size())
-            .setFenceSequence(load.fence.sequence())
-            .setData(load.data.substring(offset, end))
-            .build();
-    load.awaitedChunk = chunk;
-    load.proposedBytes = end;
-    load.chunkStartNanos = scheduler.getNanos();
-    new ProposedChunk(load, chunk).sendChunk();
-  }
-
-  private final class ProposedChunk implements ProposalTracker.Proposer {
-    private final Load load;
-    private final InventoryChunk chunk;
-
-    ProposedChunk(Load load, InventoryChunk chunk) {
-      this.load = load;
-      this.chunk = chunk;
-    }
-
-    void sendChunk() {
-      load.unresolvedCount += chunk.getLast() ? 1 : 0;
-      Proposal.Builder proposal =
-          WireValues.createProposal(load.fence)
-              .setInventoryChunk(chunk)
-              .setInventoryRequestKey(load.requestKey);
-      if (chunk.getLast() && load.detourPlan != null) {
-        proposal.setDetourPlan(load.detourPlan);
-      }
-      log.propose(WorkClass.REQUEST, proposal, this);
-    }
-
-    @Override
-    public long getTimeoutNanos() {
-      return CHUNK_TIMEOUT_NANOS;
-    }
-
-    @Override
-    public boolean isAwaited(long proposalId) {
-      return Objects.equals(chunk, load.awaitedChunk) && !load.reply.isDone();
-    }
-
-    /** If both copies are decided, the second is a conflict, which at worst restarts the upload. */
-    @Override
-    public void onLost() {
-      if (tryCountAttempt(load)) {
-        sendChunk();
-      }
-    }
-
-    @Override
-    public void onShed() {
-      load.unresolvedCount -= chunk.getLast() ? 1 : 0;
-      onLost();
-    }
-  }
-
   @Override
   public void onChunkDecided(InventoryChunk chunk, @Nullable InventoryRefusal refusal) {
-    Load load = current;
-    // The leader may have raised the fence, and added the affected slots.
-    if (load == null
-        || !Objects.equals(
-            chunk.toBuilder().setFenceSequence(load.fence.sequence()).clearAffectedSlots().build(),
-            load.awaitedChunk)) {
-      return;
-    }
-    load.awaitedChunk = null;
-    load.unresolvedCount -= chunk.getLast() ? 1 : 0;
-    if (refusal != null) {
-      handleRefusal(load, refusal, state.getLastIndex());
-    } else if (load.isFenceOnly) {
-      ApiException absence = load.absence;
-      replyWhenVisible(
-          load,
-          state.getLastIndex(),
-          () -> {
-            if (absence == null) {
-              complete(load, load.base, ChangeImpact.NONE);
-            } else {
-              load.fail(absence);
-            }
-          });
-    } else if (chunk.getLast()) {
-      completeAfterGates(
-          load,
-          state.getInventory(),
-          ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()),
-          scheduler.getNanos() + GATE_TIMEOUT_NANOS);
-    } else {
-      long nowNanos = scheduler.getNanos();
-      load.sizer.recordCommit(
-          nowNanos - load.chunkStartNanos,
-          load.data.size() - load.proposedBytes,
-          load.deadlineNanos - UPLOAD_MARGIN_NANOS - nowNanos);
-      scheduler.execute(() ->
-          proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1, load.proposedBytes));
-    }
-  }
-
-  private void handleRefusal(Load load, InventoryRefusal refusal, long index) {
-    if (refusal instanceof InventoryRefusal.Conflict) {
-      scheduler.execute(() -> startAttempt(load));
-    } else if (refusal instanceof InventoryRefusal.ReleaseUnconfirmed unconfirmed) {
-      awaitConfirmation(load, unconfirmed, scheduler.getNanos() + CONFIRMATION_TIMEOUT_NANOS);
-    } else {
-      ApiException error =
-          refusal instanceof InventoryRefusal.Superseded
-              ? load.fence.createRefusal(
-                  "a switch, link, tenant or reservation that the request affects")
-              : InventoryErrors.createError(refusal, state);
-      replyWhenVisible(load, index, () -> load.fail(error));
-    }
-  }
-
-  private void awaitConfirmation(
-      Load load, InventoryRefusal.ReleaseUnconfirmed refusal, long deadlineNanos) {
-    scheduler.schedule(
-        CONFIRMATION_POLL_NANOS,
-        () -> {
-          if (load.reply.isDone()) {
-            return;
-          }
-          if (state.getBookings().getBookedMbps(refusal.directedLink()) <= refusal.capacityMbps()) {
-            startAttempt(load);
-          } else if (scheduler.getNanos() < deadlineNanos) {
-            awaitConfirmation(load, refusal, deadlineNanos);
-          } else {
-            load.fail(InventoryErrors.createError(refusal, state));
-          }
-        });
-  }
-
-  private void completeAfterGates(
-      Load load, Inventory inventory, ChangeImpact impact, long deadlineNanos) {
-    if (scheduler.getNanos() < deadlineNanos
-        && load.removedLinks.stream()
-            .anyMatch(
-                link -> hasAbandonedPath.test(2 * link) || hasAbandonedPath.test(2 * link + 1))) {
-      scheduler.schedule(
-          CONFIRMATION_POLL_NANOS,
-          () -> completeAfterGates(load, inventory, impact, deadlineNanos));
-    } else {
-      // A later read must find the paths freed.
-      replyWhenVisible(load, state.getLastIndex(), () -> complete(load, inventory, impact));
-    }
-  }
-
-  private void complete(Load load, Inventory inventory, ChangeImpact impact) {
-    replyWhenVisible(
-        load,
-        inventory.getLogIndex(),
-        () -> load.reply.complete(new InventoryUpdate(load.base, inventory, impact)));
-  }
-
-  private void replyWhenVisible(Load load, long index, Runnable action) {
-    log.runWhenVisibleInBothClasses(index, load.reply, action);
+    runner.onChunkDecided(chunk, refusal);
   }
 }

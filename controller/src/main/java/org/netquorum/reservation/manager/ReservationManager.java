@@ -33,7 +33,7 @@ import org.netquorum.reservation.installation.GateMonitor;
 import org.netquorum.reservation.installation.GateProposer;
 import org.netquorum.reservation.installation.InstallTracker;
 import org.netquorum.reservation.installation.LostLabelProposer;
-import org.netquorum.reservation.installation.RenewalProposer;
+import org.netquorum.reservation.installation.ReinstallProposer;
 import org.netquorum.reservation.installation.RetirementProposer;
 import org.netquorum.reservation.installation.TableLimitProposer;
 import org.netquorum.reservation.inventory.InventoryLoader;
@@ -95,7 +95,7 @@ public final class ReservationManager {
   private final FailureSimulations simulations;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
-  private final RenewalProposer renewals;
+  private final ReinstallProposer reinstalls;
   private final Restorer restorer;
   private final LostLabelProposer lostLabels;
   private final TableLimitProposer tableLimits;
@@ -184,7 +184,7 @@ public final class ReservationManager {
             backgroundPool,
             random);
     retirements = new RetirementProposer(log, state, scheduler);
-    renewals = new RenewalProposer(log, state, scheduler);
+    reinstalls = new ReinstallProposer(log, state, scheduler);
     lostLabels = new LostLabelProposer(log, state);
     tableLimits = new TableLimitProposer(log, state);
     leaderPathSearch = new LeaderPathSearch(planner, counters);
@@ -304,7 +304,7 @@ public final class ReservationManager {
 
   public MissingRuleListener getMissingRuleListener() {
     return (slot, pathRevision) -> {
-      renewals.onRuleMissing(slot, pathRevision);
+      reinstalls.onRuleMissing(slot, pathRevision);
       restorer.onRuleMissing(slot, pathRevision);
     };
   }

@@ -209,8 +209,9 @@ final class RefusalAnalysis {
     blockingLinks.forEach(link ->
         details.addBlockingLinks(encodeLink(selectFullDirection(link, search.bandwidthMbps()))));
     // The refused search also meets full switches through which no path has the bandwidth.
-    String blamedTransit = findWidePath(search.bandwidthMbps()) == null ? null : transitShortage;
-    String message = describeMissingCapacity(blamedTransit);
+    String transitShortageCause =
+        findWidePath(search.bandwidthMbps()) == null ? null : transitShortage;
+    String message = describeMissingCapacity(transitShortageCause);
     return new ApiException(
             Reason.NO_CAPACITY,
             "%s; at most %d Mbit/s fit%s"
@@ -346,7 +347,7 @@ final class RefusalAnalysis {
     return new ApiException(Reason.NO_PATH, "there is no path " + describeEnds() + ": " + cause);
   }
 
-  private String describeMissingCapacity(@Nullable String blamedTransit) {
+  private String describeMissingCapacity(@Nullable String transitShortageCause) {
     if (endpointShortage != null) {
       return "bandwidth_mbps %d %s does not fit: %s"
           .formatted(search.bandwidthMbps(), describeEnds(), endpointShortage);
@@ -361,7 +362,7 @@ final class RefusalAnalysis {
                 ? ""
                 : ", except through switch \"%s\", which cannot install rules; see \"netquorum status\""
                     .formatted(blockingSwitchId),
-            blamedTransit == null ? "" : ": " + blamedTransit);
+            transitShortageCause == null ? "" : ": " + transitShortageCause);
   }
 
   private String describeEnds() {

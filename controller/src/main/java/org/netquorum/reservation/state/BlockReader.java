@@ -388,11 +388,6 @@ public final class BlockReader {
         ActionCodes.decodeAction(getAllocatedAction(allocationIndex)));
   }
 
-  /** Returns the first path of a {@code CREATE} or {@code MOVE}. */
-  public PathVersion decodePath() {
-    return decodePath(0);
-  }
-
   public PathVersion decodePath(int pathIndex) {
     return new PathVersion(
         sequence,

@@ -112,7 +112,7 @@ public final class SentinelPool implements RevalidationSignals {
   private boolean isOpen = true;
 
   /** The budget for which an update has nothing to do until the next request, or -1. */
-  private int settledBudget = -1;
+  private int convergedBudget = -1;
 
   /** {@code epoch} separates the cookies of this pool from those of other owners. */
   public SentinelPool(
@@ -132,7 +132,7 @@ public final class SentinelPool implements RevalidationSignals {
 
   /** Takes over the sentinels among {@code listedRules}, and returns the other rules. */
   public List<FlowRule> adoptSentinels(List<FlowRule> listedRules) {
-    settledBudget = -1;
+    convergedBudget = -1;
     List<FlowRule> otherRules = new ArrayList<>(listedRules.size());
     for (FlowRule rule : listedRules) {
       int index = pipeline.findSentinelIndex(rule.getKey());
@@ -163,7 +163,7 @@ public final class SentinelPool implements RevalidationSignals {
    * Adds and deletes sentinels for the recent rate and the budget. The pool keeps its peak size.
    */
   public void updateSentinels() {
-    if (isOpen && entries.getBudget() != settledBudget && sendPoolChanges()) {
+    if (isOpen && entries.getBudget() != convergedBudget && sendPoolChanges()) {
       endBatch();
     }
   }
@@ -188,9 +188,9 @@ public final class SentinelPool implements RevalidationSignals {
       }
     }
     int freeCount = publishCounts();
-    boolean isSettled = true;
+    boolean isConverged = true;
     for (Sentinel sentinel : sentinels) {
-      isSettled &= sentinel.isReady();
+      isConverged &= sentinel.isReady();
       if (!sentinel.isHeld
           && !sentinel.isChanging
           && sentinel.index <= maxCount
@@ -199,7 +199,7 @@ public final class SentinelPool implements RevalidationSignals {
         sendAddition(sentinel);
       }
     }
-    settledBudget = isSettled && !hasDeletion && openBatch.isEmpty() ? entries.getBudget() : -1;
+    convergedBudget = isConverged && !hasDeletion && openBatch.isEmpty() ? entries.getBudget() : -1;
     return hasDeletion || !openBatch.isEmpty();
   }
 
@@ -221,7 +221,7 @@ public final class SentinelPool implements RevalidationSignals {
   }
 
   private void sendAddition(Sentinel sentinel) {
-    settledBudget = -1;
+    convergedBudget = -1;
     sentinel.revision = ++lastRevision;
     sentinel.isChanging = true;
     int xid = channel.send(new AddRule(createRule(sentinel)));
@@ -397,7 +397,7 @@ public final class SentinelPool implements RevalidationSignals {
 
   /** Takes {@code sentinel} as absent. If it is not, its next addition overwrites it. */
   private void completeRequest(Sentinel sentinel, boolean isObserved) {
-    settledBudget = -1;
+    convergedBudget = -1;
     Listener listener = sentinel.listener;
     sentinel.listener = null;
     sentinel.isHeld = false;

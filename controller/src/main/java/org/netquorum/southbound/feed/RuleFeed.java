@@ -25,7 +25,7 @@ import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.RuleBudget;
+import org.netquorum.model.RuleMemoryLimit;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.confirmation.DecisionPosition;
@@ -87,7 +87,7 @@ public final class RuleFeed implements ReservationTable.Listener {
       Executor toSwitchThread,
       OwnedSwitches switches,
       Runnable inventoryListener,
-      RuleBudget budget) {
+      RuleMemoryLimit budget) {
     this.scheduler = scheduler;
     this.log = log;
     this.reservations = reservations;

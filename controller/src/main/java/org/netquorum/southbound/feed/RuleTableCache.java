@@ -3,7 +3,7 @@ package org.netquorum.southbound.feed;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.function.IntConsumer;
-import org.netquorum.model.RuleBudget;
+import org.netquorum.model.RuleMemoryLimit;
 
 /**
  * Chooses the owned switches whose rule tables are in memory. Admission keeps the state small
@@ -11,7 +11,7 @@ import org.netquorum.model.RuleBudget;
  * loaded in round-robin order, so that each switch still converges. State thread only.
  */
 final class RuleTableCache {
-  private final RuleBudget budget;
+  private final RuleMemoryLimit budget;
   private final IntConsumer loadTable;
   private final IntConsumer unloadTable;
 
@@ -21,7 +21,7 @@ final class RuleTableCache {
   private final IntLinkedOpenHashSet waitingSwitches = new IntLinkedOpenHashSet();
   private long usedBytes;
 
-  RuleTableCache(RuleBudget budget, IntConsumer loadTable, IntConsumer unloadTable) {
+  RuleTableCache(RuleMemoryLimit budget, IntConsumer loadTable, IntConsumer unloadTable) {
     this.budget = budget;
     this.loadTable = loadTable;
     this.unloadTable = unloadTable;

@@ -60,7 +60,7 @@ public record MovePlan(
               .formatted(originals.size(), residents.size(), MAX_COMPARISON_COUNT));
     } else {
       for (FlowRule rule : originals) {
-        String obstacle = findObstacle(pipeline, rule, residents, isLinkPort);
+        String obstacle = findRefusalReason(pipeline, rule, residents, isLinkPort);
         if (obstacle != null) {
           obstacles.add("the rule with " + ForeignRules.describeRule(rule) + " " + obstacle);
         }
@@ -81,7 +81,7 @@ public record MovePlan(
         obstacles);
   }
 
-  private static @Nullable String findObstacle(
+  private static @Nullable String findRefusalReason(
       Pipeline pipeline, FlowRule rule, List<FlowRule> residents, IntPredicate isLinkPort) {
     if (rule.table() != 0) {
       return "is in a private table, and only rules of table 0 can be moved";
@@ -95,7 +95,7 @@ public record MovePlan(
         return "would lose packets to the rule with " + ForeignRules.describeRule(resident);
       }
     }
-    return RuleRelocation.findObstacle(pipeline, rule);
+    return RuleRelocation.findRefusalReason(pipeline, rule);
   }
 
   /** Returns {@code listedRules} with the additions. */

@@ -37,10 +37,6 @@ public record MatchField(int header, ByteString payload) {
     return of(WireFormat.OXM_ETH_SRC, address, mask);
   }
 
-  public static MatchField ofLabel(int label) {
-    return of(WireFormat.OXM_MPLS_LABEL, label, -1);
-  }
-
   public static MatchField ofBottomOfStack(boolean isBottom) {
     return of(WireFormat.OXM_MPLS_BOS, isBottom ? 1 : 0, -1);
   }

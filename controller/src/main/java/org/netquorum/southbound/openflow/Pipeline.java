@@ -32,7 +32,6 @@ import org.netquorum.model.SentinelBudget;
  * first also returns probes, and holds the sentinels of Open vSwitch, which match no packet.
  */
 public record Pipeline(Dialect dialect, int handoffTable) {
-  public static final int DEFAULT_HANDOFF_TABLE = HandoffTable.DEFAULT.number();
   public static final int MAX_PRIVATE_TABLE_COUNT = 8;
 
   /** The queue of reserved packets and probes on a link. */

@@ -19,14 +19,6 @@ public record RulePage(long cookie, long cookieMask) {
         : new RulePage(COOKIE_MARKER | pageIndex, COOKIE_MARKER_MASK | (pageCount - 1));
   }
 
-  public boolean containsCookie(long ruleCookie) {
-    return (ruleCookie & cookieMask) == cookie;
-  }
-
-  public boolean containsRule(FlowRule rule) {
-    return containsCookie(rule.cookie());
-  }
-
   /** Returns the lowest bit of each byte that is not in {@code cookieMask}. */
   public List<Long> listSplitBits() {
     return LongStream.range(0, Long.BYTES)

@@ -52,7 +52,7 @@ public final class RuleRelocation {
   }
 
   /** Returns why {@link #createCopy} would differ in behavior, as a predicate, or null. */
-  public static @Nullable String findObstacle(Pipeline pipeline, FlowRule rule) {
+  public static @Nullable String findRefusalReason(Pipeline pipeline, FlowRule rule) {
     if (rule.idleTimeoutSeconds() != 0 || rule.hardTimeoutSeconds() != 0) {
       return "has a timeout, which a copy would restart";
     }

@@ -151,7 +151,7 @@ final class PortProber extends ProbeScheduler.Task {
     if (hasCarrier && result.state() != State.UNPREPARED) {
       stage = Stage.IDLE;
       pollMillis = MIN_POLL_MILLIS;
-      probes.scheduler.runSoon(this, priority);
+      probes.scheduler.submitStep(this, priority);
     }
   }
 

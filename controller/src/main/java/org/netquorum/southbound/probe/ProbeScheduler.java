@@ -85,7 +85,7 @@ final class ProbeScheduler {
   }
 
   /** Replaces the pending step of {@code task}. The step may run within this call. */
-  void runSoon(Task task, Priority priority) {
+  void submitStep(Task task, Priority priority) {
     if (priority == Priority.FLAPPING) {
       if (flapPermitCount == 0) {
         runAfter(task, Priority.BACKGROUND, STABLE_CARRIER_NANOS);

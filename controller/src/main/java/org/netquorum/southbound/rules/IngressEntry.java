@@ -94,7 +94,7 @@ final class IngressEntry extends RuleEntry {
       records.add(record);
     }
     if (previous == null || previous.revision() != record.revision()) {
-      forgetReports(record);
+      clearReports(record);
     }
     for (Leg leg :
         (previous != null && previous.findStandbyLeg() != null ? previous : record).legs()) {
@@ -119,12 +119,12 @@ final class IngressEntry extends RuleEntry {
 
   void removeRecord(ReservationRecord record) {
     records.removeIf(held -> held.slot() == record.slot());
-    forgetReports(record);
+    clearReports(record);
     record.legs().forEach(leg -> getContext().hopConfirmations().removePath(record, leg.role()));
     updateCoverage();
   }
 
-  private void forgetReports(ReservationRecord record) {
+  private void clearReports(ReservationRecord record) {
     reportedLegs.remove(computeLegKey(record, /* isStandby= */ false));
     reportedLegs.remove(computeLegKey(record, /* isStandby= */ true));
   }

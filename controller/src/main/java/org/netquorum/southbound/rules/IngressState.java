@@ -229,8 +229,8 @@ record IngressState(
       return installedRule == null || findUnreleased(records) != null;
     }
     // An earlier reservation with this match may still forward the packets.
-    ReservationRecord holder = findHolder();
-    return holder != null && holder.phase() == Phase.ACTIVE;
+    ReservationRecord installedRecord = findInstalledRecord();
+    return installedRecord != null && installedRecord.phase() == Phase.ACTIVE;
   }
 
   private boolean mustStop() {
@@ -242,8 +242,8 @@ record IngressState(
     if (!isForwarding()) {
       return findUnreleased(records) == null;
     }
-    ReservationRecord holder = findHolder();
-    return holder == null || holder.phase() != Phase.ACTIVE;
+    ReservationRecord installedRecord = findInstalledRecord();
+    return installedRecord == null || installedRecord.phase() != Phase.ACTIVE;
   }
 
   private boolean isForwarding() {
@@ -251,7 +251,7 @@ record IngressState(
   }
 
   /** Returns the record to one of whose booked paths the installed rule leads, or null. */
-  private @Nullable ReservationRecord findHolder() {
+  private @Nullable ReservationRecord findInstalledRecord() {
     for (ReservationRecord record : records) {
       if (findInstalledPath(record) != null) {
         return record;

@@ -270,7 +270,7 @@ public final class RuleTable {
     }
   }
 
-  /** Runs {@code task} once the surplus rules and meters of the listing are being deleted. */
+  /** Runs {@code task} once the orphan rules and meters of the listing are being deleted. */
   public void runAfterDeletions(Runnable task) {
     Reconciler reconciler = getAttachment().reconciler();
     if (getMeters().getMeterCount() == 0) {
@@ -369,7 +369,7 @@ public final class RuleTable {
   }
 
   /** Returns whether {@code rule} is a hop rule whose match this table does not know. */
-  public boolean isSurplusHop(Pipeline pipeline, FlowRule rule) {
+  public boolean isOrphanHop(Pipeline pipeline, FlowRule rule) {
     long hopKey = findHopKey(pipeline, rule.getKey());
     return hopKey != NO_HOP && !hops.containsKey(hopKey);
   }

@@ -71,7 +71,7 @@ final class MasterSession {
   private final SwitchChannel channel;
   private final SwitchMonitor monitor;
   private final ForeignRuleAudit foreignAudit;
-  private final OrphanRuleLimiter.Account surplusRules;
+  private final OrphanRuleLimiter.Account orphanRules;
   private State state = State.STOPPED;
 
   /** Increases with each state change, which invalidates earlier callbacks and timers. */
@@ -81,7 +81,7 @@ final class MasterSession {
   private long graphRevision;
 
   private boolean wasFenced;
-  private boolean hasDeletedSurplusRules;
+  private boolean hasDeletedOrphanRules;
   private int roleXid;
   private int rulesXid;
   private int metersXid;
@@ -110,7 +110,7 @@ final class MasterSession {
     channel = session.getChannel();
     monitor = new SwitchMonitor(context, owned, session);
     foreignAudit = new ForeignRuleAudit(context.rules(), owned.getState(), channel);
-    surplusRules = context.surplusRules().new Account();
+    orphanRules = context.orphanRules().new Account();
   }
 
   /** Open vSwitch depends on this lag only if it has no sentinel, so that gets the longest one. */
@@ -165,7 +165,7 @@ final class MasterSession {
 
   /** Returns whether the switch is reconciled, including the deletions. */
   boolean hasConverged() {
-    return hasDeletedSurplusRules && isReconciled();
+    return hasDeletedOrphanRules && isReconciled();
   }
 
   void onRulesUnloaded() {
@@ -249,8 +249,8 @@ final class MasterSession {
         contents.add(
             part,
             rule ->
-                !owned.getRules().isSurplusHop(channel.getPipeline(), rule)
-                    || surplusRules.tryAddRule());
+                !owned.getRules().isOrphanHop(channel.getPipeline(), rule)
+                    || orphanRules.tryAddRule());
         rulesXid = part.last() ? SwitchChannel.NO_XID : rulesXid;
         owned.recordStep(Takeover.Step.TABLES_READ);
         reconcileIfReady();
@@ -388,7 +388,7 @@ final class MasterSession {
         connectionId =
             context.rules().hopExchange().startConnection(owned.getIndex(), owned.getEpoch());
       }
-      hasDeletedSurplusRules = false;
+      hasDeletedOrphanRules = false;
       owned.getState().clearCondition(SwitchCondition.REFUSED_REQUEST);
       writer =
           new CommandWriter(
@@ -414,7 +414,7 @@ final class MasterSession {
       owned
           .getRules()
           .attach(reconciler, connectionId, actual, channel.getPipeline(), flowCache, sentinels);
-      owned.getRules().runAfterDeletions(bindToState(this::onSurplusRulesDeleted));
+      owned.getRules().runAfterDeletions(bindToState(this::onOrphanRulesDeleted));
       monitor.setFlowCache(flowCache);
       prepareProbes();
       audit = new MeterAudit(channel, owned.getRules().getMeters(), owned.getIndex());
@@ -438,12 +438,12 @@ final class MasterSession {
     owned.getRules().runAfterStaticRules(onHeld);
   }
 
-  private void onSurplusRulesDeleted() {
-    if (surplusRules.hasOmittedRules()) {
+  private void onOrphanRulesDeleted() {
+    if (orphanRules.hasOmittedRules()) {
       readTables();
     } else {
-      surplusRules.releaseRules();
-      hasDeletedSurplusRules = true;
+      orphanRules.releaseRules();
+      hasDeletedOrphanRules = true;
     }
   }
 
@@ -532,7 +532,7 @@ final class MasterSession {
     }
     transitionCount++;
     if (next != State.WRITING) {
-      surplusRules.releaseRules();
+      orphanRules.releaseRules();
     }
     if (ruleMove != null) {
       ruleMove.interrupt("the owner must read the tables again");

@@ -11,7 +11,7 @@ public final class OrphanRuleLimiter {
     this.maxRuleCount = maxRuleCount;
   }
 
-  /** The surplus rules of one switch, from their listing until their deletion. */
+  /** The orphan rules of one switch, from their listing until their deletion. */
   public final class Account {
     private int heldCount;
     private boolean hasOmittedRules;

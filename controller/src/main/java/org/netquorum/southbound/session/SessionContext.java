@@ -22,7 +22,7 @@ public record SessionContext(
     IntPredicate awaitsLostLabels,
     LostLabelListener lostLabelListener,
     DuplicateDetector duplicates,
-    OrphanRuleLimiter surplusRules,
+    OrphanRuleLimiter orphanRules,
     LinkProbes linkProbes) {
   Scheduler scheduler() {
     return rules.scheduler();

@@ -4,14 +4,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PortCounters;
-import org.netquorum.model.PortState;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.SwitchPort;
@@ -20,7 +15,6 @@ import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
-import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
@@ -72,7 +66,7 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
   private final SwitchSession session;
   private final SwitchChannel channel;
   private final SwitchProber prober;
-  private final Map<Integer, Port> portsByNumber = new HashMap<>();
+  private final PortTable portTable = new PortTable();
 
   /** The send times of the unanswered echo requests. */
   private final Int2LongArrayMap echoNanosByXid = new Int2LongArrayMap();
@@ -89,16 +83,12 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
   /** Whether the observer has the port list, and has not been told of silence since. */
   private boolean reporting;
 
-  /** Whether the switch is known to set OFPPS_LIVE. Its absence then means a failed link. */
-  private boolean reportsLiveness;
-
   /** Whether the last statistics request got an error, or its reply after that of a later probe. */
   private boolean needsEchoes;
 
   private boolean unreachable;
   private int silentTicks;
   private int ticksUntilPortCheck;
-  private @Nullable Inventory checkedInventory;
   private long lastProbeNanos;
   private long nextProbeNanos;
   private long lastVerifiedNanos;
@@ -140,8 +130,7 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
 
   void startReporting() {
     fenced = true;
-    reportsLiveness |= channel.getDialect() == Dialect.OPEN_VSWITCH;
-    portsByNumber.clear();
+    portTable.startListing(channel.getDialect());
     portsNanos = context.scheduler().getNanos();
     // An owner keeps reporting after a demotion, which makes it a slave.
     channel.send(Request.ENABLE_SLAVE_PORT_STATUS);
@@ -152,7 +141,7 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
     fenced = false;
     reporting = false;
     portsXid = SwitchChannel.NO_XID;
-    checkedInventory = null;
+    portTable.invalidateCheck();
     owned.getState().clearCondition(SwitchCondition.MISSING_PORTS);
     prober.stop();
   }
@@ -177,8 +166,7 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
 
   @Override
   public boolean hasCarrier(int portNumber) {
-    Port port = portsByNumber.get(portNumber);
-    return port != null && isUsable(port);
+    return portTable.hasCarrier(portNumber);
   }
 
   @Override
@@ -273,6 +261,11 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
     }
   }
 
+  private int[] findVirtualLinkPorts() {
+    return portTable.findVirtualLinkPorts(
+        context.inventory().get(), switchIndex, channel.getDialect());
+  }
+
   private boolean mayReadCounters() {
     return reporting
         && !owned.isHandingOver()
@@ -290,21 +283,6 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
       statisticsNanos = virtualPorts.length == 0 ? updatedNanos : context.scheduler().getNanos();
       statisticsXid = channel.sendNow(Request.PORT_STATISTICS);
     }
-  }
-
-  /** The tunnel and patch ports of Open vSwitch are up without a speed. */
-  private int[] findVirtualLinkPorts() {
-    Inventory inventory = context.inventory().get();
-    return IntStream.of(inventory.getOutgoingLinks(switchIndex))
-        .map(inventory::getSourcePort)
-        .filter(number -> {
-          Port port = portsByNumber.get(number);
-          return channel.getDialect() == Dialect.OPEN_VSWITCH
-              && port != null
-              && port.up()
-              && port.speedMbps() == 0;
-        })
-        .toArray();
   }
 
   /**
@@ -334,7 +312,7 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
     ticksUntilPortCheck -= elapsedTicks;
     if (reporting && ticksUntilPortCheck <= 0) {
       ticksUntilPortCheck = PORT_CHECK_PERIOD_TICKS;
-      checkPorts();
+      portTable.checkPorts(context.inventory().get(), owned.getState());
     }
     return isDistant() ? nowNanos : nextProbeNanos;
   }
@@ -368,7 +346,7 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
     } else if (xid == portsXid && message instanceof SwitchMessage.ErrorReply error) {
       channel.close("the switch refused to list its ports with " + error);
     }
-    if (Math.max(portsByNumber.size(), polledPorts.size()) > MAX_PORT_COUNT) {
+    if (Math.max(portTable.getPortCount(), polledPorts.size()) > MAX_PORT_COUNT) {
       channel.close("the switch lists more than " + MAX_PORT_COUNT + " ports");
     }
   }
@@ -443,65 +421,28 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
   }
 
   private void onPortStatus(SwitchMessage.PortStatus status) {
-    Port port = status.port();
-    if (port.live() && !reportsLiveness) {
-      reportsLiveness = true;
-      if (reporting) {
-        portsByNumber.values().stream()
-            .filter(other -> other.up() && !isUsable(other) && other.number() != port.number())
-            .forEach(this::reportPort);
-      }
-    }
-    if (!isMonitored(port)) {
-      return;
-    }
-    int portCount = portsByNumber.size();
-    if (status.deleted()) {
-      portsByNumber.remove(port.number());
-    } else {
-      portsByNumber.put(port.number(), port);
-    }
-    if (portsByNumber.size() != portCount) {
-      checkedInventory = null;
-    }
-    if (reporting) {
-      reportPort(port);
-    }
+    portTable.applyStatus(
+        status,
+        port -> {
+          if (reporting) {
+            reportPort(port);
+          }
+        });
   }
 
   private void reportPort(Port port) {
     prober.onPortChanged(port.number(), hasCarrier(port.number()));
-    observer.onPortChanged(switchIndex, convertPort(port));
-  }
-
-  private SwitchPort convertPort(Port port) {
-    PortState state = isUsable(port) ? PortState.UP : PortState.DOWN;
-    boolean exists = portsByNumber.containsKey(port.number());
-    return new SwitchPort(port.number(), exists ? state : PortState.ABSENT, port.speedMbps());
-  }
-
-  private static boolean isMonitored(Port port) {
-    return !port.isReserved() || port.number() == SwitchPort.LOCAL_NUMBER;
-  }
-
-  /** LOCAL has no link, so a switch need not mark it as live. */
-  private boolean isUsable(Port port) {
-    return port.up() && (port.live() || !reportsLiveness || port.isReserved());
+    observer.onPortChanged(switchIndex, portTable.convertPort(port));
   }
 
   private void onPorts(SwitchMessage.Ports part) {
-    for (Port port : part.ports()) {
-      reportsLiveness |= port.live();
-      if (isMonitored(port)) {
-        portsByNumber.put(port.number(), port);
-      }
-    }
+    part.ports().forEach(portTable::addListedPort);
     if (part.last()) {
       portsXid = SwitchChannel.NO_XID;
       reporting = true;
       lastVerifiedNanos = portsNanos;
-      checkedInventory = null;
-      List<SwitchPort> ports = portsByNumber.values().stream().map(this::convertPort).toList();
+      portTable.invalidateCheck();
+      List<SwitchPort> ports = portTable.listPorts();
       observer.onDescriptionRead(switchIndex, channel.supportsNestedPrefixes());
       prober.updateLinks();
       observer.onPortsRead(switchIndex, owned.getEpoch(), ports, portsNanos);
@@ -532,34 +473,5 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
                 virtualPorts));
       }
     }
-  }
-
-  /** Compares the ports with the inventory. */
-  @SuppressWarnings("ReferenceEquality")
-  private void checkPorts() {
-    Inventory inventory = context.inventory().get();
-    if (inventory == checkedInventory) {
-      return;
-    }
-    checkedInventory = inventory;
-    List<String> missingPorts =
-        IntStream.of(inventory.getOutgoingLinks(switchIndex))
-            .map(inventory::getSourcePort)
-            .filter(port -> !portsByNumber.containsKey(port))
-            .sorted()
-            .mapToObj(Integer::toUnsignedString)
-            .toList();
-    if (missingPorts.isEmpty()) {
-      owned.getState().clearCondition(SwitchCondition.MISSING_PORTS);
-      return;
-    }
-    String listed = String.join(", ", missingPorts.subList(0, Math.min(missingPorts.size(), 16)));
-    owned
-        .getState()
-        .raiseCondition(
-            SwitchCondition.MISSING_PORTS,
-            "lacks ports that the inventory lists: "
-                + listed
-                + (missingPorts.size() > 16 ? ", ..." : ""));
   }
 }

@@ -37,7 +37,7 @@ public final class QuorumReader {
   }
 
   /** Runs {@code callback} once the peers have answered, or at the timeout. */
-  public void consultPeers(Collection<Integer> peerIds, Runnable callback) {
+  public void queryPeers(Collection<Integer> peerIds, Runnable callback) {
     if (peerIds.isEmpty()) {
       callback.run();
       return;

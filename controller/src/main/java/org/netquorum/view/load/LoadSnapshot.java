@@ -4,28 +4,20 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import org.netquorum.api.LoadView;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.view.read.LabeledReply;
 import org.netquorum.view.read.LinkWriter;
 import org.netquorum.view.read.ReplyLabel;
-import org.netquorum.view.read.ViewReply;
 import org.netquorum.view.read.ViewScope;
 import org.netquorum.view.wire.LoadSample;
 
 /** The samples of one load read. Immutable. */
-public final class LoadSnapshot implements ViewReply {
-  private final ViewScope scope;
+public final class LoadSnapshot extends LabeledReply {
   private final Int2ObjectOpenHashMap<TimedSample> samplesBySwitch;
-  private final ReplyLabel label;
 
   LoadSnapshot(
       ViewScope scope, Int2ObjectOpenHashMap<TimedSample> samplesBySwitch, ReplyLabel label) {
-    this.scope = scope;
+    super(scope, label);
     this.samplesBySwitch = samplesBySwitch;
-    this.label = label;
-  }
-
-  @Override
-  public Inventory getInventory() {
-    return scope.inventory();
   }
 
   @Override
@@ -52,21 +44,6 @@ public final class LoadSnapshot implements ViewReply {
         .setSessionToken(label.sessionToken())
         .setNextPageToken(scope.nextPageToken())
         .build();
-  }
-
-  @Override
-  public double checkAgeMillis() {
-    return label.checkAgeMillis();
-  }
-
-  @Override
-  public double getInventoryAgeMillis() {
-    return label.getInventoryAgeMillis();
-  }
-
-  @Override
-  public String getSessionToken() {
-    return label.sessionToken();
   }
 
   /** Writes nothing for a port that the switch does not have, or whose rate is unknown. */

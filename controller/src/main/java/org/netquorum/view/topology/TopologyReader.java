@@ -80,7 +80,7 @@ public final class TopologyReader {
   }
 
   public void readTopology(ViewRead<TopologySnapshot> read, int readQuorum, RetryMode retryMode) {
-    quorumReader.consultPeers(
+    quorumReader.queryPeers(
         peers.findNearestPeers(readQuorum - 1), () -> resumeRead(read, clock.getTick(), retryMode));
   }
 
@@ -148,7 +148,7 @@ public final class TopologyReader {
             || (mayWait
                 && clock.getNanos() - sources.lastVerifiedNanos() > ViewClock.RECENT_AGE_NANOS);
     if (isLate && !read.partial() && (mayWait || retryMode == RetryMode.CONSULT_OWNERS)) {
-      quorumReader.consultPeers(
+      quorumReader.queryPeers(
           complete ? Set.of() : findLateOwners(scope, staleSwitches),
           () -> retryRead(read, startTick, mayWait ? RetryMode.WAIT : RetryMode.NONE));
       return;

@@ -4,25 +4,22 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.api.TopologyView;
-import org.netquorum.inventory.Inventory;
+import org.netquorum.view.read.LabeledReply;
 import org.netquorum.view.read.LinkWriter;
 import org.netquorum.view.read.ReplyLabel;
-import org.netquorum.view.read.ViewReply;
 import org.netquorum.view.read.ViewScope;
 
 /** The link states of one read. Immutable; as a reply, it has the links that are not stale. */
-public final class TopologySnapshot implements ViewReply {
-  private final ViewScope scope;
+public final class TopologySnapshot extends LabeledReply {
   private final byte[] linkCodes;
-  private final ReplyLabel label;
   private final long digest;
   private final boolean isRepetition;
 
   TopologySnapshot(
       ViewScope scope, byte[] linkCodes, ReplyLabel label, long digest, boolean isRepetition) {
-    this.scope = scope;
+    super(scope, label);
     this.linkCodes = linkCodes;
-    this.label = label;
+
     this.digest = digest;
     this.isRepetition = isRepetition;
   }
@@ -48,11 +45,6 @@ public final class TopologySnapshot implements ViewReply {
   }
 
   @Override
-  public Inventory getInventory() {
-    return scope.inventory();
-  }
-
-  @Override
   public int getLinkCount() {
     return linkCodes.length;
   }
@@ -73,21 +65,6 @@ public final class TopologySnapshot implements ViewReply {
         .addAllStaleSwitches(label.getStaleSwitchIds())
         .setSessionToken(label.sessionToken())
         .build();
-  }
-
-  @Override
-  public double checkAgeMillis() {
-    return label.checkAgeMillis();
-  }
-
-  @Override
-  public double getInventoryAgeMillis() {
-    return label.getInventoryAgeMillis();
-  }
-
-  @Override
-  public String getSessionToken() {
-    return label.sessionToken();
   }
 
   /** Returns the directed link at each position. */

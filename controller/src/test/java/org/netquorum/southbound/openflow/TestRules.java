@@ -2,11 +2,12 @@ package org.netquorum.southbound.openflow;
 
 import java.util.List;
 import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.HandoffTable;
 
 /** Builds the rules that tests put on a switch of the standard dialect. */
 public final class TestRules {
   public static final Pipeline PIPELINE =
-      new Pipeline(Dialect.STANDARD, Pipeline.DEFAULT_HANDOFF_TABLE);
+      new Pipeline(Dialect.STANDARD, HandoffTable.DEFAULT.number());
 
   private TestRules() {}
 

@@ -1,7 +1,7 @@
 package org.netquorum.model;
 
 /** The memory that this controller has for the rules of its switches. */
-public interface RuleBudget {
+public interface RuleMemoryLimit {
   /** Returns the limit on all rule tables. State thread only. */
   long getCapacityBytes();
 
@@ -9,5 +9,5 @@ public interface RuleBudget {
   long estimateTableBytes(int switchIndex);
 
   /** Returns how many listed rules that no table expects may be held. Callable from any thread. */
-  long getMaxSurplusRuleCount();
+  long getMaxOrphanRuleCount();
 }

@@ -10,7 +10,7 @@ import org.netquorum.emulator.wire.Trace;
 import org.netquorum.emulator.wire.TraceHop;
 
 /** The restoration times that the rate of rule changes alone forces, for the restored paths. */
-final class RestorationFloor {
+final class RestorationLowerBound {
   private record Failure(long timeMicros, String switchId) {}
 
   private record Change(Failure failure, long ruleTimeMicros, long cookie, int label) {}

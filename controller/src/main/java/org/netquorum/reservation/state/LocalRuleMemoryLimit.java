@@ -1,13 +1,13 @@
 package org.netquorum.reservation.state;
 
 import java.util.function.Supplier;
-import org.netquorum.model.RuleBudget;
+import org.netquorum.model.RuleMemoryLimit;
 
 /** Measures rule tables as {@link StateSize} does, against the budget of this controller's heap. */
-public record LocalRuleBudget(ReservationStateMachine state, Supplier<MemoryBudget> budget)
-    implements RuleBudget {
+public record LocalRuleMemoryLimit(ReservationStateMachine state, Supplier<MemoryBudget> budget)
+    implements RuleMemoryLimit {
   /** Lets a heap that is too small for the inventory still clean its switches. */
-  private static final int MIN_SURPLUS_RULE_COUNT = 4096;
+  private static final int MIN_ORPHAN_RULE_COUNT = 4096;
 
   @Override
   public long getCapacityBytes() {
@@ -25,7 +25,7 @@ public record LocalRuleBudget(ReservationStateMachine state, Supplier<MemoryBudg
   }
 
   @Override
-  public long getMaxSurplusRuleCount() {
-    return Math.max(MIN_SURPLUS_RULE_COUNT, getCapacityBytes() / StateSize.HOP_BYTES);
+  public long getMaxOrphanRuleCount() {
+    return Math.max(MIN_ORPHAN_RULE_COUNT, getCapacityBytes() / StateSize.HOP_BYTES);
   }
 }

@@ -15,12 +15,12 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 
 /** The reservation "r" is installed on a-x-b, and a-b is a slower, wider alternative. */
-class PathRenewalTest {
+class PathReinstallTest {
   private final ScriptedCluster cluster = new ScriptedCluster("a x 10 1", "x b 10 1", "a b 100 5");
   private final ScriptedCluster.Replica owner = cluster.replicas.get(1);
   private final ReservationRecord installed;
 
-  PathRenewalTest() {
+  PathReinstallTest() {
     cluster.await(cluster.reserve(1, "r", "a", "b", 10));
     installed = getRecord();
     cluster.confirmsIngress = false;
