@@ -43,7 +43,7 @@ public final class Main {
           LifecycleCommands.SaveBackup.class,
           // Client commands.
           TraceCommand.class,
-          ReservationCommands.Reserve.class,
+          ReserveCommand.class,
           EditCommands.Resize.class,
           EditCommands.Edit.class,
           EditCommands.Reroute.class,

@@ -35,7 +35,7 @@ final class SwitchCertificateCommand {
         required = true,
         split = ",",
         paramLabel = "N",
-        converter = ReservationCommands.UnsignedLongConverter.class,
+        converter = UnsignedLongConverter.class,
         description = "In decimal. The bridges of one Open vSwitch share a certificate; list all.")
     private List<Long> dpids;
 

@@ -1,4 +1,4 @@
-/** Immutable values and the clock and peer interfaces that all other packages share. */
+/** The values, and the interfaces of state tables and listeners, that all other packages share. */
 @NullMarked
 package org.netquorum.model;
 

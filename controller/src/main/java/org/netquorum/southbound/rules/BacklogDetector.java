@@ -12,12 +12,12 @@ final class BacklogDetector {
   /** A shorter queue takes little of the writes' windows, and may be due to a busy controller. */
   private static final int MIN_QUEUED_COUNT = 64;
 
-  private final SwitchState owned;
+  private final OwnedSwitchState owned;
   private int periodTicks;
   private int initialQueuedCount;
   private int dequeuedCount;
 
-  BacklogDetector(SwitchState owned) {
+  BacklogDetector(OwnedSwitchState owned) {
     this.owned = owned;
   }
 

@@ -60,7 +60,11 @@ final class CapacityProbe {
 
   /** Starts the test. {@code listener} gets the number of entries that the switch accepted. */
   CapacityProbe(
-      SwitchState owned, Reconciler reconciler, TableKind kind, int count, IntConsumer listener) {
+      OwnedSwitchState owned,
+      Reconciler reconciler,
+      TableKind kind,
+      int count,
+      IntConsumer listener) {
     this.reconciler = reconciler;
     this.listener = listener;
     RuleTable table = owned.getRules();

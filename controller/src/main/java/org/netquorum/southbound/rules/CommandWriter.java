@@ -59,7 +59,7 @@ public final class CommandWriter {
   record Batch(int barrierXid, long sentNanos, List<SentCommand> commands, boolean hadBacklog) {}
 
   private final Scheduler scheduler;
-  private final SwitchState owned;
+  private final OwnedSwitchState owned;
   private final SwitchChannel channel;
   private final LivenessMonitor monitor;
   private final Runnable rereadTables;
@@ -80,7 +80,7 @@ public final class CommandWriter {
 
   public CommandWriter(
       Scheduler scheduler,
-      SwitchState owned,
+      OwnedSwitchState owned,
       SwitchChannel channel,
       LivenessMonitor monitor,
       Runnable rereadTables) {

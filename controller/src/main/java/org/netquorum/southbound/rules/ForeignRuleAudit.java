@@ -16,7 +16,7 @@ public final class ForeignRuleAudit {
   private static final int PERIOD_TICKS = 250;
 
   private final RuleContext context;
-  private final SwitchState owned;
+  private final OwnedSwitchState owned;
   private final SwitchChannel channel;
   private ForeignRuleReport report = ForeignRuleReport.EMPTY;
 
@@ -35,7 +35,7 @@ public final class ForeignRuleAudit {
   /** The reply to {@code totalCountXid}, or -1 before it. */
   private long totalCount;
 
-  public ForeignRuleAudit(RuleContext context, SwitchState owned, SwitchChannel channel) {
+  public ForeignRuleAudit(RuleContext context, OwnedSwitchState owned, SwitchChannel channel) {
     this.context = context;
     this.owned = owned;
     this.channel = channel;

@@ -48,7 +48,7 @@ public final class Reconciler {
 
   private final Scheduler scheduler;
   private final TimeSlicedExecutor ruleTasks;
-  private final SwitchState owned;
+  private final OwnedSwitchState owned;
   private final Runnable onReconciled;
   private final CommandWriter writer;
   private final TableOccupancy rules;
@@ -85,7 +85,7 @@ public final class Reconciler {
   private boolean isOpen;
 
   public Reconciler(
-      SwitchState owned, CommandWriter writer, Runnable rereadTables, Runnable onReconciled) {
+      OwnedSwitchState owned, CommandWriter writer, Runnable rereadTables, Runnable onReconciled) {
     this.owned = owned;
     this.onReconciled = onReconciled;
     this.writer = writer;

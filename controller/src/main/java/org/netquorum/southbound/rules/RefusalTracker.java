@@ -26,7 +26,7 @@ final class RefusalTracker {
 
   private record Refusal(TableEntry entry, SwitchCondition condition, EntryPriority priority) {}
 
-  private final SwitchState owned;
+  private final OwnedSwitchState owned;
   private final Runnable rereadTables;
 
   /** The last refusal of each entry that has not converged since. */
@@ -37,7 +37,7 @@ final class RefusalTracker {
   private long retryNanos;
   private boolean metersDiffer;
 
-  RefusalTracker(SwitchState owned, Runnable rereadTables) {
+  RefusalTracker(OwnedSwitchState owned, Runnable rereadTables) {
     this.owned = owned;
     this.rereadTables = rereadTables;
   }

@@ -7,7 +7,7 @@ import org.netquorum.southbound.confirmation.SentinelPool;
 import org.netquorum.southbound.openflow.Dialect;
 
 /** Gives the sentinels of one switch the entries that admission has booked for them. */
-public record SentinelEntries(SwitchState owned, Dialect dialect, Reconciler reconciler)
+public record SentinelEntries(OwnedSwitchState owned, Dialect dialect, Reconciler reconciler)
     implements SentinelPool.Entries {
   @Override
   public int getBudget() {

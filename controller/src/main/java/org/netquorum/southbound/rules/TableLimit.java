@@ -28,7 +28,7 @@ final class TableLimit {
   /** A limit that is further away is probed once the table has filled. */
   private static final int MAX_PROBE_COUNT = 16_384;
 
-  private final SwitchState owned;
+  private final OwnedSwitchState owned;
   private final RuleContext context;
   private final TableKind kind;
   private final Reconciler reconciler;
@@ -43,7 +43,7 @@ final class TableLimit {
   private long probePauseNanos = MIN_PROBE_PAUSE_NANOS;
   private @Nullable CapacityProbe probe;
 
-  TableLimit(SwitchState owned, TableKind kind, Reconciler reconciler) {
+  TableLimit(OwnedSwitchState owned, TableKind kind, Reconciler reconciler) {
     this.owned = owned;
     this.kind = kind;
     this.reconciler = reconciler;

@@ -4,19 +4,21 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.southbound.rules.OwnedSwitchState;
 import org.netquorum.southbound.rules.RuleTable;
-import org.netquorum.southbound.rules.SwitchState;
 import org.netquorum.southbound.wire.UsageRequest;
 import org.netquorum.southbound.wire.UsageSample;
 
-/** One switch in one epoch: its {@link SwitchState}, and the fencing of its current connection. */
+/**
+ * One switch in one epoch: its {@link OwnedSwitchState}, and the fencing of its current connection.
+ */
 final class OwnedSwitch {
   /** Keeps a switch that never converges from holding the memory that others wait for. */
   private static final long CONVERGENCE_TIMEOUT_NANOS = 30_000_000_000L;
 
   private final SessionContext context;
   private final long epoch;
-  private final SwitchState state;
+  private final OwnedSwitchState state;
   private @Nullable MasterSession master;
   private @Nullable Takeover takeover;
   private boolean recordsLoaded;
@@ -31,14 +33,14 @@ final class OwnedSwitch {
     this.context = context;
 
     this.epoch = epoch;
-    state = new SwitchState(context.rules(), switchIndex);
+    state = new OwnedSwitchState(context.rules(), switchIndex);
   }
 
   int getIndex() {
     return state.getIndex();
   }
 
-  SwitchState getState() {
+  OwnedSwitchState getState() {
     return state;
   }
 

@@ -13,7 +13,7 @@ import org.netquorum.model.SwitchPort;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.SwitchMessage.Port;
-import org.netquorum.southbound.rules.SwitchState;
+import org.netquorum.southbound.rules.OwnedSwitchState;
 
 /** The ports of one switch, from its listing and its port status messages. */
 final class PortTable {
@@ -102,7 +102,7 @@ final class PortTable {
 
   /** Raises or clears {@code MISSING_PORTS}, unless neither the ports nor the inventory changed. */
   @SuppressWarnings("ReferenceEquality")
-  void checkPorts(Inventory inventory, SwitchState state) {
+  void checkPorts(Inventory inventory, OwnedSwitchState state) {
     if (inventory == checkedInventory) {
       return;
     }

@@ -7,8 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -100,13 +98,8 @@ class ApiLimitsTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server =
-        new ApiServer("127.0.0.1", 0, null, null, List.of(new PageService()), registry, () -> true);
-    server.start();
-    channel =
-        Grpc.newChannelBuilderForAddress(
-                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
-            .build();
+    server = LoopbackServers.startServer(List.of(new PageService()), registry, () -> true);
+    channel = LoopbackServers.openChannel(server);
   }
 
   @AfterEach

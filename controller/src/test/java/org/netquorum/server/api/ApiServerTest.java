@@ -59,16 +59,8 @@ class ApiServerTest {
 
   @BeforeAll
   static void startServer() throws IOException {
-    server =
-        new ApiServer(
-            "127.0.0.1",
-            0,
-            null,
-            null,
-            SERVICES.createServices(),
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            READY::get);
-    server.start();
+    server = LoopbackServers.startServer(SERVICES.createServices(), READY::get);
+
     client = NetquorumClient.newBuilder(List.of(createUrl(""))).build().withSingleAttempt();
   }
 

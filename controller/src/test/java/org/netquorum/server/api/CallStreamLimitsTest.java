@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.grpc.Context;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -45,13 +43,8 @@ class CallStreamLimitsTest {
   @BeforeEach
   void openStream() throws Exception {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    server =
-        new ApiServer("127.0.0.1", 0, null, null, services.createServices(), registry, () -> true);
-    server.start();
-    channel =
-        Grpc.newChannelBuilderForAddress(
-                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
-            .build();
+    server = LoopbackServers.startServer(services.createServices(), registry, () -> true);
+    channel = LoopbackServers.openChannel(server);
     stream = CallServiceGrpc.newBlockingV2Stub(channel).multiplexCalls();
     assertEquals(0, stream.read().getResultsCount());
   }

@@ -7,13 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.server.api.EchoServices.awaitCancellation;
 
 import io.grpc.Context;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -50,20 +46,9 @@ class CallStreamTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server =
-        new ApiServer(
-            "127.0.0.1",
-            0,
-            null,
-            null,
-            services.createServices(),
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            () -> true);
-    server.start();
-    channel =
-        Grpc.newChannelBuilderForAddress(
-                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
-            .build();
+    server = LoopbackServers.startServer(services.createServices(), () -> true);
+
+    channel = LoopbackServers.openChannel(server);
     client =
         NetquorumClient.newBuilder(List.of(URI.create("http://127.0.0.1:" + server.getPort())))
             .build()

@@ -9,8 +9,6 @@ import com.linecorp.armeria.common.HttpHeaders;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.grpc.Status;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -32,16 +30,7 @@ class GrpcProtocolErrorsTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server =
-        new ApiServer(
-            "127.0.0.1",
-            0,
-            null,
-            null,
-            services.createServices(),
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            () -> true);
-    server.start();
+    server = LoopbackServers.startServer(services.createServices(), () -> true);
   }
 
   @AfterEach

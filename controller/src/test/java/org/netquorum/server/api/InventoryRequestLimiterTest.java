@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.linecorp.armeria.common.RpcRequest;
 import io.grpc.Context;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -39,13 +37,8 @@ class InventoryRequestLimiterTest {
   @BeforeEach
   void startServer() throws Exception {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    server =
-        new ApiServer("127.0.0.1", 0, null, null, services.createServices(), registry, () -> true);
-    server.start();
-    channel =
-        Grpc.newChannelBuilderForAddress(
-                "127.0.0.1", server.getPort(), InsecureChannelCredentials.create())
-            .build();
+    server = LoopbackServers.startServer(services.createServices(), registry, () -> true);
+    channel = LoopbackServers.openChannel(server);
   }
 
   @AfterEach

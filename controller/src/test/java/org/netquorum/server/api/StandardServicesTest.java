@@ -18,8 +18,6 @@ import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,16 +36,8 @@ class StandardServicesTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server =
-        new ApiServer(
-            "127.0.0.1",
-            0,
-            null,
-            null,
-            new EchoServices().createServices(),
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            isReady::get);
-    server.start();
+    server = LoopbackServers.startServer(new EchoServices().createServices(), isReady::get);
+
     url = "http://127.0.0.1:" + server.getPort();
   }
 

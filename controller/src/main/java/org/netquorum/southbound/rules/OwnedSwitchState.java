@@ -4,13 +4,13 @@ import java.util.EnumSet;
 import org.netquorum.model.SwitchCondition;
 
 /** What outlasts the connections of an owned switch: its expected rules and its conditions. */
-public final class SwitchState {
+public final class OwnedSwitchState {
   private final RuleContext context;
   private final int switchIndex;
   private final EnumSet<SwitchCondition> conditions = EnumSet.noneOf(SwitchCondition.class);
   private RuleTable rules;
 
-  public SwitchState(RuleContext context, int switchIndex) {
+  public OwnedSwitchState(RuleContext context, int switchIndex) {
     this.context = context;
     this.switchIndex = switchIndex;
     rules = new RuleTable(switchIndex, context);
@@ -52,7 +52,7 @@ public final class SwitchState {
   }
 
   /** Takes over the conditions that this controller has raised for the same switch. */
-  public void copyConditions(SwitchState previous) {
+  public void copyConditions(OwnedSwitchState previous) {
     conditions.addAll(previous.conditions);
   }
 }
