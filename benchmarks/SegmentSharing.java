@@ -12,12 +12,14 @@ import org.netquorum.topologyfile.TopologyGenerator;
 // Counts the rules of each way to split a path, in the real state machine and without a cluster.
 // It admits the reference load one reservation at a time, fails the switch that most paths cross,
 // and restores them. All variants but the last get the same paths. A floor is the time that the switches need
-// for their changes at 2,000 per second, in the order of the restorations.
+// for their changes at 2,000 per second, in the order of the restorations. The lines before the variants
+// count the changes at the ingresses with each kind of group (journal/ingress-indirection.md).
 //
-//   java -Xmx4g [-Dswitches=N -Dreservations=N] -cp 'build/lib/*' benchmarks/SegmentSharing.java SHAPE ZIPF_EXPONENT SEED
+//   java -Xmx4g [-Dswitches=N -Dreservations=N -Dvariants=REGEX] -cp 'build/lib/*' benchmarks/SegmentSharing.java SHAPE ZIPF_EXPONENT SEED
 
 static final int SWITCH_COUNT = Integer.getInteger("switches", 30_000);
 static final int RESERVATION_COUNT = Integer.getInteger("reservations", 200_000);
+static final String VARIANT_PATTERN = System.getProperty("variants", ".*");
 static final int CHUNK_BYTES = 128 << 10;
 static final double MILLIS_PER_CHANGE = 0.5;
 static final int BETWEENNESS_SAMPLE_COUNT = 200_000;
@@ -53,6 +55,12 @@ void main(String[] arguments) {
       "%s accepted_mbps=%d restored=%d%n",
       String.join(" ", arguments), bookings.stream().mapToLong(Booking::bandwidthMbps).sum(), restorations.size());
 
+  failedSwitch = busiestSwitch;
+  measureIndirection("no groups", null, false);
+  measureIndirection("group per stack", links -> links.length, false);
+  measureIndirection("group per segment", this::countFirstSegmentLinks, false);
+  measureIndirection("forced detours", this::countFirstSegmentLinks, true);
+
   Map<String, Variant> variants = new LinkedHashMap<>();
   variants.put("per-hop", (state, _, links) -> new NewPath(ROLE, links, state.findFreeLabels(links), null));
   variants.put("one-segment", splitAt(_ -> 0));
@@ -62,6 +70,7 @@ void main(String[] arguments) {
   variants.put("betweenness", splitAt(links -> findLastHop(links, 0.5, link -> betweenness[inventory.getTarget(link)])));
   variants.put("degree (product)", this::labelAsProduct);
   variants.put("degree, best tie", this::labelBestTie);
+  variants.keySet().removeIf(name -> !name.matches(VARIANT_PATTERN));
   variants.forEach((name, variant) -> measureVariant(name, variant, busiestSwitch));
 }
 
@@ -234,6 +243,53 @@ void measureVariant(String name, Variant variant, int busiestSwitch) {
       "  %-20s rules=%d max_per_switch=%d additions=%d transit_floor_ms=%s with_ingress_ms=%s%n",
       name, ruleCounts.getSum(), ruleCounts.getMax(), positions.size(),
       formatPercentiles(transitPositions), formatPercentiles(restoredPositions));
+}
+
+int countFirstSegmentLinks(int[] links) {
+  int splitHop = SplitPoints.findSplitHop(inventory, links);
+  return splitHop == 0 ? links.length : splitHop;
+}
+
+/**
+ * Counts the ingress changes if the paths that share their first `countGroupLinks` links share a group,
+ * which pushes the labels of those links. One change moves a group whose members all get the same new
+ * group and keep their other links. Otherwise each member changes its rule, and a new group is one more
+ * change. With `forcesDetours`, every group that has the failed switch inside moves, whatever the
+ * delays and bandwidths of its members: a lower bound.
+ */
+void measureIndirection(String name, ToIntFunction<int[]> countGroupLinks, boolean forcesDetours) {
+  Function<int[], List<Integer>> getGroup =
+      links -> Arrays.stream(links).limit(countGroupLinks == null ? 0 : countGroupLinks.applyAsInt(links)).boxed().toList();
+  Function<int[], List<Integer>> getRemainder =
+      links -> Arrays.stream(links).skip(getGroup.apply(links).size()).boxed().toList();
+  Map<List<Integer>, List<Integer>> slotsByGroup =
+      IntStream.range(0, bookings.size()).boxed()
+          .collect(Collectors.groupingBy(slot -> getGroup.apply(bookings.get(slot).links())));
+  Set<List<Integer>> installedGroups = new HashSet<>(slotsByGroup.keySet());
+  Map<List<Integer>, Integer> positionsByGroup = new HashMap<>();
+  int[] changeCounts = new int[SWITCH_COUNT];
+  List<Integer> positions = new ArrayList<>();
+  restorations.forEach((slot, links) -> {
+    int source = bookings.get(slot).demand().source();
+    List<Integer> group = getGroup.apply(bookings.get(slot).links());
+    boolean movesGroup =
+        countGroupLinks != null
+            && ((forcesDetours && group.stream().skip(1).anyMatch(link -> inventory.getSource(link) == failedSwitch))
+                || slotsByGroup.get(group).stream().allMatch(member ->
+                    restorations.containsKey(member)
+                        && getGroup.apply(restorations.get(member)).equals(getGroup.apply(links))
+                        && getRemainder.apply(restorations.get(member)).equals(getRemainder.apply(bookings.get(member).links()))));
+    if (movesGroup) {
+      positions.add(positionsByGroup.computeIfAbsent(group, _ -> ++changeCounts[source]));
+    } else {
+      changeCounts[source] += installedGroups.add(getGroup.apply(links)) ? 2 : 1;
+      positions.add(changeCounts[source]);
+    }
+  });
+  System.out.printf(
+      "  %-20s groups=%d ingress_changes=%d busiest_ingress=%d ingress_floor_ms=%s%n",
+      name, countGroupLinks == null ? 0 : slotsByGroup.size(), IntStream.of(changeCounts).sum(),
+      IntStream.of(changeCounts).max().orElse(0), formatPercentiles(positions));
 }
 
 /** Returns p50, p99 and the maximum. */
