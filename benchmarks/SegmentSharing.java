@@ -11,11 +11,14 @@ import org.netquorum.topologyfile.TopologyGenerator;
 
 // Counts the rules of each way to split a path, in the real state machine and without a cluster.
 // It admits the reference load one reservation at a time, fails the switch that most paths cross,
-// and restores them. All variants but the last get the same paths. A floor is the time that the switches need
-// for their changes at 2,000 per second, in the order of the restorations. The lines before the variants
+// and restores them. All variants but the last get the same paths. A floor is the time that the
+// switches need
+// for their changes at 2,000 per second, in the order of the restorations. The lines before the
+// variants
 // count the changes at the ingresses with each kind of group (journal/ingress-indirection.md).
 //
-//   java -Xmx4g [-Dswitches=N -Dreservations=N -Dvariants=REGEX] -cp 'build/lib/*' benchmarks/SegmentSharing.java SHAPE ZIPF_EXPONENT SEED
+//   java -Xmx4g [-Dswitches=N -Dreservations=N -Dvariants=REGEX] -cp 'build/lib/*'
+// benchmarks/SegmentSharing.java SHAPE ZIPF_EXPONENT SEED
 
 static final int SWITCH_COUNT = Integer.getInteger("switches", 30_000);
 static final int RESERVATION_COUNT = Integer.getInteger("reservations", 200_000);
@@ -53,7 +56,9 @@ void main(String[] arguments) {
   double[] betweenness = sampleBetweenness(random);
   System.out.printf(
       "%s accepted_mbps=%d restored=%d%n",
-      String.join(" ", arguments), bookings.stream().mapToLong(Booking::bandwidthMbps).sum(), restorations.size());
+      String.join(" ", arguments),
+      bookings.stream().mapToLong(Booking::bandwidthMbps).sum(),
+      restorations.size());
 
   failedSwitch = busiestSwitch;
   measureIndirection("no groups", null, false);
@@ -62,12 +67,15 @@ void main(String[] arguments) {
   measureIndirection("forced detours", this::countFirstSegmentLinks, true);
 
   Map<String, Variant> variants = new LinkedHashMap<>();
-  variants.put("per-hop", (state, _, links) -> new NewPath(ROLE, links, state.findFreeLabels(links), null));
+  variants.put(
+      "per-hop", (state, _, links) -> new NewPath(ROLE, links, state.findFreeLabels(links), null));
   variants.put("one-segment", splitAt(_ -> 0));
   variants.put("middle", splitAt(links -> links.length / 2));
   variants.put("fewest-new-rules", this::labelWithFewestRules);
   variants.put("longest-link", splitAt(links -> findLastHop(links, 1, inventory::getDelayMicros)));
-  variants.put("betweenness", splitAt(links -> findLastHop(links, 0.5, link -> betweenness[inventory.getTarget(link)])));
+  variants.put(
+      "betweenness",
+      splitAt(links -> findLastHop(links, 0.5, link -> betweenness[inventory.getTarget(link)])));
   variants.put("degree (product)", this::labelAsProduct);
   variants.put("degree, best tie", this::labelBestTie);
   variants.keySet().removeIf(name -> !name.matches(VARIANT_PATTERN));
@@ -75,11 +83,13 @@ void main(String[] arguments) {
 }
 
 Variant splitAt(ToIntFunction<int[]> findSplitHop) {
-  return (state, demand, links) -> new SegmentLabeler(state).labelPath(demand, ROLE, links, findSplitHop.applyAsInt(links));
+  return (state, demand, links) ->
+      new SegmentLabeler(state).labelPath(demand, ROLE, links, findSplitHop.applyAsInt(links));
 }
 
 NewPath labelAsProduct(ReplicaState state, Demand demand, int[] links) {
-  return new SegmentLabeler(state).labelPath(demand, ROLE, links, SplitPoints.findSplitHop(inventory, links));
+  return new SegmentLabeler(state)
+      .labelPath(demand, ROLE, links, SplitPoints.findSplitHop(inventory, links));
 }
 
 /** Splits after the last link whose score is at least `share` of the highest. */
@@ -100,19 +110,26 @@ NewPath labelWithFewestRules(ReplicaState state, Demand demand, int[] links) {
 }
 
 /**
- * Among the paths of equal delay that avoid one link, takes that with the fewest new rules, and then
- * the emptiest switches. It ignores bandwidth, so it overstates the gain of such a tie-break.
+ * Among the paths of equal delay that avoid one link, takes that with the fewest new rules, and
+ * then the emptiest switches. It ignores bandwidth, so it overstates the gain of such a tie-break.
  */
 NewPath labelBestTie(ReplicaState state, Demand demand, int[] links) {
   NewPath best = labelAsProduct(state, demand, links);
   TableBookings tables = state.getBookings().getTables();
   Comparator<NewPath> order =
       Comparator.<NewPath>comparingInt(path -> path.allocations().size())
-          .thenComparingInt(path -> path.allocations().stream().mapToInt(rule -> tables.getBookedCount(rule.switchIndex(), TableKind.RULES)).max().orElse(0));
+          .thenComparingInt(path ->
+              path.allocations().stream()
+                  .mapToInt(rule -> tables.getBookedCount(rule.switchIndex(), TableKind.RULES))
+                  .max()
+                  .orElse(0));
   for (int hop = 0; hop < links.length && !best.allocations().isEmpty(); hop++) {
     int avoidedLink = links[hop];
     PathQuery query =
-        new PathQuery(demand.source(), demand.destination(), inventory.getPathDelayMicros(links),
+        new PathQuery(
+            demand.source(),
+            demand.destination(),
+            inventory.getPathDelayMicros(links),
             link -> link != avoidedLink && inventory.getTarget(link) != failedSwitch);
     int[] other = finder.findLinks(query, _ -> LinkState.UP).links();
     if (other != null && inventory.getPathDelayMicros(other) == query.maxDelayMicros()) {
@@ -126,9 +143,12 @@ NewPath labelBestTie(ReplicaState state, Demand demand, int[] links) {
 double[] sampleBetweenness(SplittableRandom random) {
   double[] pathCounts = new double[SWITCH_COUNT];
   for (int count = 0; count < BETWEENNESS_SAMPLE_COUNT; count++) {
-    PathQuery query = new PathQuery(random.nextInt(SWITCH_COUNT), random.nextInt(SWITCH_COUNT), 1_000_000, _ -> true);
+    PathQuery query =
+        new PathQuery(
+            random.nextInt(SWITCH_COUNT), random.nextInt(SWITCH_COUNT), 1_000_000, _ -> true);
     if (query.source() != query.destination()) {
-      listTransitSwitches(finder.findLinks(query, _ -> LinkState.UP).links()).forEach(index -> pathCounts[index]++);
+      listTransitSwitches(finder.findLinks(query, _ -> LinkState.UP).links())
+          .forEach(index -> pathCounts[index]++);
     }
   }
   return pathCounts;
@@ -136,23 +156,34 @@ double[] sampleBetweenness(SplittableRandom random) {
 
 /** Draws endpoints and bandwidths as `netquorum bench` does, without delay bounds. */
 void admitDemands(double zipfExponent, SplittableRandom random) {
-  freeMbps = IntStream.range(0, inventory.getDirectedLinkCount()).mapToLong(inventory::getCapacityMbps).toArray();
+  freeMbps =
+      IntStream.range(0, inventory.getDirectedLinkCount())
+          .mapToLong(inventory::getCapacityMbps)
+          .toArray();
   List<Integer> switchesByRank = new ArrayList<>(IntStream.range(0, SWITCH_COUNT).boxed().toList());
   Collections.shuffle(switchesByRank, random);
   double[] weights = new double[SWITCH_COUNT];
   Arrays.setAll(weights, rank -> Math.pow(rank + 1, -zipfExponent));
   Arrays.parallelPrefix(weights, Double::sum);
   double totalWeight = weights[SWITCH_COUNT - 1];
-  IntSupplier endpoints = () -> switchesByRank.get(~Arrays.binarySearch(weights, random.nextDouble(totalWeight)));
+  IntSupplier endpoints =
+      () -> switchesByRank.get(~Arrays.binarySearch(weights, random.nextDouble(totalWeight)));
   long medianMbps =
       IntStream.range(0, SWITCH_COUNT)
-          .mapToLong(index -> Arrays.stream(inventory.getOutgoingLinks(index)).mapToLong(inventory::getCapacityMbps).sum())
-          .sorted().toArray()[SWITCH_COUNT / 2];
+          .mapToLong(index ->
+              Arrays.stream(inventory.getOutgoingLinks(index))
+                  .mapToLong(inventory::getCapacityMbps)
+                  .sum())
+          .sorted()
+          .toArray()[SWITCH_COUNT / 2];
   double meanMbps = 2 * medianMbps / (Math.max(1 / totalWeight, 0.025) * RESERVATION_COUNT);
-  for (int count = 0; bookings.size() < RESERVATION_COUNT && count < 3 * RESERVATION_COUNT; count++) {
+  for (int count = 0;
+      bookings.size() < RESERVATION_COUNT && count < 3 * RESERVATION_COUNT;
+      count++) {
     Demand demand = new Demand(endpoints.getAsInt(), endpoints.getAsInt(), 1_000_000, null);
     long bandwidthMbps = Math.max(1, Math.round(meanMbps * random.nextExponential()));
-    int[] links = demand.source() == demand.destination() ? null : bookPath(demand, bandwidthMbps, -1);
+    int[] links =
+        demand.source() == demand.destination() ? null : bookPath(demand, bandwidthMbps, -1);
     if (links != null) {
       bookings.add(new Booking(demand, bandwidthMbps, links));
     }
@@ -161,7 +192,10 @@ void admitDemands(double zipfExponent, SplittableRandom random) {
 
 int[] bookPath(Demand demand, long bandwidthMbps, int avoidedSwitch) {
   PathQuery query =
-      new PathQuery(demand.source(), demand.destination(), demand.maxDelayMicros(),
+      new PathQuery(
+          demand.source(),
+          demand.destination(),
+          demand.maxDelayMicros(),
           link -> freeMbps[link] >= bandwidthMbps && inventory.getTarget(link) != avoidedSwitch);
   int[] links = finder.findLinks(query, _ -> LinkState.UP).links();
   for (int hop = 0; links != null && hop < links.length; hop++) {
@@ -173,8 +207,13 @@ int[] bookPath(Demand demand, long bandwidthMbps, int avoidedSwitch) {
 /** Returns that switch. */
 int failBusiestSwitch() {
   int[] pathCounts = new int[SWITCH_COUNT];
-  bookings.forEach(booking -> listTransitSwitches(booking.links()).forEach(index -> pathCounts[index]++));
-  int failed = IntStream.range(0, SWITCH_COUNT).boxed().max(Comparator.comparingInt(index -> pathCounts[index])).orElseThrow();
+  bookings.forEach(
+      booking -> listTransitSwitches(booking.links()).forEach(index -> pathCounts[index]++));
+  int failed =
+      IntStream.range(0, SWITCH_COUNT)
+          .boxed()
+          .max(Comparator.comparingInt(index -> pathCounts[index]))
+          .orElseThrow();
   for (int slot = 0; slot < bookings.size(); slot++) {
     Booking booking = bookings.get(slot);
     if (listTransitSwitches(booking.links()).anyMatch(index -> index == failed)) {
@@ -197,25 +236,38 @@ void measureVariant(String name, Variant variant, int busiestSwitch) {
   ReservationStateMachine machine = new ReservationStateMachine(1);
   ReplicaState state = machine.getState();
   BlockWriter writer = new BlockWriter();
-  ByteString change = InventoryChanges.computeChange(state.getInventory(), inventory).toByteString();
+  ByteString change =
+      InventoryChanges.computeChange(state.getInventory(), inventory).toByteString();
   writer.startBlock(1, 0);
   for (int offset = 0; offset < change.size(); offset += CHUNK_BYTES) {
     int end = Math.min(change.size(), offset + CHUNK_BYTES);
     InventoryChunk.Builder chunk = InventoryChunk.newBuilder().setSequence(offset / CHUNK_BYTES);
-    writer.addInventoryChunk(2, chunk.setLast(end == change.size()).setData(change.substring(offset, end)).build(), true);
+    writer.addInventoryChunk(
+        2,
+        chunk.setLast(end == change.size()).setData(change.substring(offset, end)).build(),
+        true);
     state.applyDecision(writer.endDecision(), 0);
   }
   // The bandwidth is accounted for above, so the records book none.
   for (int slot = 0; slot < bookings.size(); slot++) {
     Demand demand = bookings.get(slot).demand();
     NewPath path = variant.labelPath(state, demand, bookings.get(slot).links());
-    writer.addCreate(slot, "r" + slot, demand, state.findFreeBindingLabel(demand.source()), 0, 0, List.of(path), false);
+    writer.addCreate(
+        slot,
+        "r" + slot,
+        demand,
+        state.findFreeBindingLabel(demand.source()),
+        0,
+        0,
+        List.of(path),
+        false);
     state.applyDecision(writer.endDecision(), 0);
   }
   IntSummaryStatistics ruleCounts =
       IntStream.range(0, SWITCH_COUNT)
-          .map(index -> state.getBookings().getTables().getBookedCount(index, TableKind.RULES)
-              - TableKind.RULES.countStaticEntries(inventory, index))
+          .map(index ->
+              state.getBookings().getTables().getBookedCount(index, TableKind.RULES)
+                  - TableKind.RULES.countStaticEntries(inventory, index))
           .summaryStatistics();
 
   // A rule is ready after the earlier additions of its switch.
@@ -234,15 +286,21 @@ void measureVariant(String name, Variant variant, int busiestSwitch) {
     int position =
         machine.listRules(record, ROLE, record.getCurrentPath()).stream()
             .filter(rule -> rule.revision() > failureSequence)
-            .mapToInt(rule -> positions.computeIfAbsent(rule, _ -> ++additionCounts[rule.switchIndex()]))
-            .max().orElse(0);
+            .mapToInt(
+                rule -> positions.computeIfAbsent(rule, _ -> ++additionCounts[rule.switchIndex()]))
+            .max()
+            .orElse(0);
     transitPositions.add(position);
     restoredPositions.add(Math.max(position, ++ingressCounts[demand.source()]));
   });
   System.out.printf(
       "  %-20s rules=%d max_per_switch=%d additions=%d transit_floor_ms=%s with_ingress_ms=%s%n",
-      name, ruleCounts.getSum(), ruleCounts.getMax(), positions.size(),
-      formatPercentiles(transitPositions), formatPercentiles(restoredPositions));
+      name,
+      ruleCounts.getSum(),
+      ruleCounts.getMax(),
+      positions.size(),
+      formatPercentiles(transitPositions),
+      formatPercentiles(restoredPositions));
 }
 
 int countFirstSegmentLinks(int[] links) {
@@ -251,19 +309,24 @@ int countFirstSegmentLinks(int[] links) {
 }
 
 /**
- * Counts the ingress changes if the paths that share their first `countGroupLinks` links share a group,
- * which pushes the labels of those links. One change moves a group whose members all get the same new
- * group and keep their other links. Otherwise each member changes its rule, and a new group is one more
- * change. With `forcesDetours`, every group that has the failed switch inside moves, whatever the
- * delays and bandwidths of its members: a lower bound.
+ * Counts the ingress changes if the paths that share their first `countGroupLinks` links share a
+ * group, which pushes the labels of those links. One change moves a group whose members all get the
+ * same new group and keep their other links. Otherwise each member changes its rule, and a new
+ * group is one more change. With `forcesDetours`, every group that has the failed switch inside
+ * moves, whatever the delays and bandwidths of its members: a lower bound.
  */
 void measureIndirection(String name, ToIntFunction<int[]> countGroupLinks, boolean forcesDetours) {
   Function<int[], List<Integer>> getGroup =
-      links -> Arrays.stream(links).limit(countGroupLinks == null ? 0 : countGroupLinks.applyAsInt(links)).boxed().toList();
+      links ->
+          Arrays.stream(links)
+              .limit(countGroupLinks == null ? 0 : countGroupLinks.applyAsInt(links))
+              .boxed()
+              .toList();
   Function<int[], List<Integer>> getRemainder =
       links -> Arrays.stream(links).skip(getGroup.apply(links).size()).boxed().toList();
   Map<List<Integer>, List<Integer>> slotsByGroup =
-      IntStream.range(0, bookings.size()).boxed()
+      IntStream.range(0, bookings.size())
+          .boxed()
           .collect(Collectors.groupingBy(slot -> getGroup.apply(bookings.get(slot).links())));
   Set<List<Integer>> installedGroups = new HashSet<>(slotsByGroup.keySet());
   Map<List<Integer>, Integer> positionsByGroup = new HashMap<>();
@@ -274,11 +337,19 @@ void measureIndirection(String name, ToIntFunction<int[]> countGroupLinks, boole
     List<Integer> group = getGroup.apply(bookings.get(slot).links());
     boolean movesGroup =
         countGroupLinks != null
-            && ((forcesDetours && group.stream().skip(1).anyMatch(link -> inventory.getSource(link) == failedSwitch))
-                || slotsByGroup.get(group).stream().allMatch(member ->
-                    restorations.containsKey(member)
-                        && getGroup.apply(restorations.get(member)).equals(getGroup.apply(links))
-                        && getRemainder.apply(restorations.get(member)).equals(getRemainder.apply(bookings.get(member).links()))));
+            && ((forcesDetours
+                    && group.stream()
+                        .skip(1)
+                        .anyMatch(link -> inventory.getSource(link) == failedSwitch))
+                || slotsByGroup.get(group).stream()
+                    .allMatch(member ->
+                        restorations.containsKey(member)
+                            && getGroup
+                                .apply(restorations.get(member))
+                                .equals(getGroup.apply(links))
+                            && getRemainder
+                                .apply(restorations.get(member))
+                                .equals(getRemainder.apply(bookings.get(member).links()))));
     if (movesGroup) {
       positions.add(positionsByGroup.computeIfAbsent(group, _ -> ++changeCounts[source]));
     } else {
@@ -288,14 +359,19 @@ void measureIndirection(String name, ToIntFunction<int[]> countGroupLinks, boole
   });
   System.out.printf(
       "  %-20s groups=%d ingress_changes=%d busiest_ingress=%d ingress_floor_ms=%s%n",
-      name, countGroupLinks == null ? 0 : slotsByGroup.size(), IntStream.of(changeCounts).sum(),
-      IntStream.of(changeCounts).max().orElse(0), formatPercentiles(positions));
+      name,
+      countGroupLinks == null ? 0 : slotsByGroup.size(),
+      IntStream.of(changeCounts).sum(),
+      IntStream.of(changeCounts).max().orElse(0),
+      formatPercentiles(positions));
 }
 
 /** Returns p50, p99 and the maximum. */
 String formatPercentiles(List<Integer> positions) {
   Collections.sort(positions);
   return DoubleStream.of(0.5, 0.99, 1)
-      .mapToObj(rank -> "%.0f".formatted(MILLIS_PER_CHANGE * positions.get((int) (rank * (positions.size() - 1)))))
+      .mapToObj(rank ->
+          "%.0f"
+              .formatted(MILLIS_PER_CHANGE * positions.get((int) (rank * (positions.size() - 1)))))
       .collect(Collectors.joining("/"));
 }

@@ -69,6 +69,35 @@ class RestorationPacingTest {
   }
 
   @Test
+  void pathsOfTheBusiestIngressAreProposedFirst() {
+    // Links 2n and 2n + 1 are the path and the detour from a<n>, and a9 has the most reservations.
+    ScriptedCluster cluster =
+        new ScriptedCluster(
+            IntStream.range(0, 40)
+                .mapToObj(link -> "a%d b%d 1000 %d".formatted(link / 2, link / 2, 1 + link % 2))
+                .toArray(String[]::new));
+    for (int index = 0; index < 1500; index++) {
+      int pair = index < 1200 ? index % 20 : 9;
+      cluster.reserve(1, "r" + index, "a" + pair, "b" + pair, 1);
+      cluster.advanceMillis(index % 100 == 0 ? 1 : 0);
+    }
+    cluster.advanceMillis(1000);
+    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
+    IntStream.range(0, 20).forEach(pair -> cluster.setLinkState(2 * pair, LinkState.DOWN));
+    cluster.advanceMillis(20);
+
+    // The 120 paths of a9 in each share fill its first two proposals, apart from the groups' turns.
+    for (int originId : List.of(1, 2, 3)) {
+      cluster.withheldProposals.stream()
+          .filter(sent -> sent.originId() == originId)
+          .limit(2)
+          .forEach(cluster::commit);
+    }
+    cluster.advanceMillis(10);
+    assertEquals(360, cluster.getBookedMbps(2 * 9 + 1));
+  }
+
+  @Test
   void anotherShareIsTakenOverOnlyAfterASecondScan() {
     ScriptedCluster cluster = createLoadedCluster(30);
     cluster.replicas.get(2).withholdsProposals = true;

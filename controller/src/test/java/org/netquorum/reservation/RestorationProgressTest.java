@@ -89,6 +89,48 @@ class RestorationProgressTest {
   }
 
   @Test
+  void pathOnASuspectLinkProposesNoMoveIntoADrain() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 10 1", "a b 10 2");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    setDrained(cluster, /* port= */ 2, /* isDrained= */ true);
+    cluster.setLinkState(0, LinkState.SUSPECT);
+    cluster.advanceMillis(10_000);
+    assertEquals(0, cluster.sumCounter(Counter.RESTORE_CONFLICT));
+    assertEquals(1, cluster.getBookedMbps(0));
+
+    setDrained(cluster, /* port= */ 2, /* isDrained= */ false);
+    cluster.advanceMillis(1000);
+    assertEquals(List.of(0L, 1L), List.of(cluster.getBookedMbps(0), cluster.getBookedMbps(1)));
+  }
+
+  private static void setDrained(ScriptedCluster cluster, int port, boolean isDrained) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getInventoryLoader()
+        .setDrained("a", port, isDrained, cluster.takeFence(), reply);
+    cluster.await(reply);
+  }
+
+  @Test
+  void changeThatTheLeaderKeepsRefusingIsRepeatedAtABoundedRate() {
+    ScriptedCluster cluster = new ScriptedCluster("a b 10 1");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    cluster.leaderSeesAllLinksUp = true;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(10_000);
+    long conflictCount = cluster.sumCounter(Counter.RESTORE_CONFLICT);
+    // Without a bound, each commit of 5 ms has one. The other controllers take the record over too.
+    assertTrue(conflictCount > 0 && conflictCount < 400, () -> conflictCount + " conflicts");
+
+    cluster.leaderSeesAllLinksUp = false;
+    cluster.advanceMillis(400);
+    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
+  }
+
+  @Test
   void detourReturnsToItsShorterPathIfItKeepsAnotherReservationDown() {
     ScriptedCluster cluster = createRing(600);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "tight").phase());

@@ -77,6 +77,9 @@ final class ScriptedCluster {
   /** Whether the leader finds paths for the losers of races. Otherwise its view is stale. */
   boolean leaderRepairs;
 
+  /** Whether the leader has not learned of any failure, and so marks no path down. */
+  boolean leaderSeesAllLinksUp;
+
   long visibleLimit = Long.MAX_VALUE;
   long ownershipVisibleLimit = Long.MAX_VALUE;
   long heapBytes = 8L << 30;
@@ -272,7 +275,7 @@ final class ScriptedCluster {
 
     @Override
     public boolean areLinksUp(int[] links) {
-      return search.areLinksUp(links);
+      return leaderSeesAllLinksUp || search.areLinksUp(links);
     }
 
     @Override

@@ -8,10 +8,8 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.inventory.Drains;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
-import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.ExcludedLinks;
@@ -286,20 +284,5 @@ final class PathRules {
 
   private boolean isKnownLink(int link) {
     return link >= 0 && link < state.getInventory().getDirectedLinkCount();
-  }
-
-  /** Returns whether a candidate crosses a drain that the path of {@code record} does not. */
-  static boolean entersDrain(
-      Inventory inventory, @Nullable ReservationRecord record, List<Route> candidates) {
-    Drains drains = inventory.getDrains();
-    if (drains.isEmpty()) {
-      return false;
-    }
-    PathVersion path = record == null ? null : record.getCurrentPath();
-    int[] currentLinks = path == null ? new int[0] : path.links();
-    return candidates.stream()
-        .anyMatch(route ->
-            drains.crossesFurtherDrain(Routes.getLinks(route), currentLinks)
-                || drains.crossesDrain(Routes.getStandbyLinks(route)));
   }
 }

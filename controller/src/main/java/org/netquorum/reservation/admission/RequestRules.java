@@ -516,7 +516,7 @@ final class RequestRules {
     return hasCurrentInventory(request)
         || (request.getFirstAttemptSequence() > 0
             && request.getRefusal().getFullLinksCount() == 0
-            && !PathRules.entersDrain(state.getInventory(), null, request.getCandidatesList()));
+            && !Routes.entersDrain(state.getInventory(), null, request.getCandidatesList()));
   }
 
   private boolean hasValidEndpoints(Demand demand) {

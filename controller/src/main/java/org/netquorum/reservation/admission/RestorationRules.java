@@ -81,8 +81,7 @@ final class RestorationRules {
     } else if (preemptor.isInvolved(record.id())) {
       preemptor.deferTask(record.id(), () -> decideChange(pending, candidates));
       return;
-    } else if (isOptional(change)
-        && PathRules.entersDrain(state.getInventory(), record, candidates)) {
+    } else if (isOptional(change) && Routes.entersDrain(state.getInventory(), record, candidates)) {
       outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()
         && pending.proposal.getRestore().getInventoryRevision()

@@ -89,7 +89,7 @@ public final class PathHealth {
         : RestorationAction.NONE;
   }
 
-  /** A refused promotion is repeated at once, so this tests all that admission requires of it. */
+  /** A refused promotion gets no search, so this tests all that admission requires of it. */
   private Kind selectRepair(ReservationRecord record) {
     PathVersion standby = record.getStandbyPath();
     return standby != null

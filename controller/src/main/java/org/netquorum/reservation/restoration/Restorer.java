@@ -1,6 +1,7 @@
 package org.netquorum.reservation.restoration;
 
 import com.google.common.collect.Lists;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
@@ -54,7 +56,17 @@ import org.netquorum.runtime.WorkScheduler;
  */
 public final class Restorer
     implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
+  /** The changes of one proposal, and the searches of a first batch. */
   private static final int BATCH_SIZE = 64;
+
+  /**
+   * Batches of restorations grow to this size while all their searches fit the time of a batch.
+   * Each batch waits twice for the state thread, which is busy with the moves of all shares.
+   */
+  private static final int MAX_BATCH_SIZE = 1024;
+
+  /** Per record and {@link #STALE_RETRY_PERIOD_NANOS}. After further refusals it awaits a scan. */
+  private static final int MAX_IMMEDIATE_RETRY_COUNT = 3;
 
   /**
    * The least sum of all controllers' base windows. A burst of them restores the paths of a spine
@@ -118,6 +130,8 @@ public final class Restorer
 
   /** The installations that have left the window unconfirmed. */
   private final BitSet expiredSlots = new BitSet();
+
+  private final Int2IntOpenHashMap refusalCountsBySlot = new Int2IntOpenHashMap();
 
   private final RestorationWaits waits = new RestorationWaits();
   private final PriorityBarrier barrier;
@@ -188,7 +202,9 @@ public final class Restorer
       reoptimizer.selectSlots(
           scheduler.getNanos(),
           scanner.getShare(),
-          slot -> reoptimizedRecords.slots.addSlot(/* priority= */ 0, /* group= */ 0, slot));
+          slot ->
+              reoptimizedRecords.slots.addSlot(
+                  /* priority= */ 0, /* group= */ 0, /* source= */ 0, slot));
     }
   }
 
@@ -200,8 +216,8 @@ public final class Restorer
         PathStage.DETECTED.log(record.slot());
       }
       // Records with the same failed link, or else the same source, tend to fail alike.
-      int group =
-          action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
+      int source = record.demand().source();
+      int group = action.link() == RestorationAction.NO_LINK ? ~source : action.link();
       int slot = record.slot();
       int priority = record.demand().options().priority();
       switch (action.kind()) {
@@ -213,11 +229,11 @@ public final class Restorer
         }
         case PROTECT -> {
           if (protectionRetries.tryStartAttempt(slot)) {
-            unprotectedRecords.slots.addSlot(priority, group, slot);
+            unprotectedRecords.slots.addSlot(priority, group, source, slot);
           }
         }
-        case RESTORE -> brokenRecords.slots.addSlot(priority, group, slot);
-        default -> retriedRecords.slots.addSlot(/* priority= */ 0, group, slot);
+        case RESTORE -> brokenRecords.slots.addSlot(priority, group, source, slot);
+        default -> retriedRecords.slots.addSlot(/* priority= */ 0, group, source, slot);
       }
       requestBatches();
     }
@@ -270,6 +286,7 @@ public final class Restorer
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
   private void retryWaitingRecords() {
     pathHealth.removeIncompletePathsBefore(scheduler.getNanos() - MISSING_RULE_TIMEOUT_NANOS);
+    refusalCountsBySlot.clear();
     waits.retainIf(this::mayBecomeDown);
     if (!hasBacklog()) {
       waits.forEachRecord(this::addAffected);
@@ -312,7 +329,7 @@ public final class Restorer
 
   /** Slots that wait for a search. One batch of them at a time is a job of the search pool. */
   private final class PlanningQueue implements Job {
-    final FairSlotQueue slots = new FairSlotQueue();
+    final RestorationQueue slots;
     private final RestorationPlanner planner;
     private final Purpose purpose;
     private final boolean isRetry;
@@ -322,6 +339,7 @@ public final class Restorer
     private final BiConsumer<Long, List<Plan>> onPlanned;
 
     private boolean isPlanning;
+    private int batchSize = BATCH_SIZE;
 
     /** A stack of the slots for which the last batch had no time. They come first. */
     private final IntArrayList unplannedSlots = new IntArrayList();
@@ -344,6 +362,8 @@ public final class Restorer
       this.onPlanned = onPlanned;
       this.purpose = purpose;
       isRetry = purpose != Purpose.RESTORATION;
+      slots =
+          new RestorationQueue(isRetry ? null : source -> state.getIndex().countFromSwitch(source));
       planner = new RestorationPlanner(scheduler, pathPlanner);
       workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
     }
@@ -366,7 +386,7 @@ public final class Restorer
     }
 
     private void submitBatch() {
-      int limit = Math.min(BATCH_SIZE, computeFreeCount());
+      int limit = Math.min(batchSize, computeFreeCount());
       while (records.size() < limit && hasAdmittedSlots()) {
         int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
         ReservationRecord record = state.getRecord(slot);
@@ -391,14 +411,24 @@ public final class Restorer
 
     @Override
     public void onCompleted() {
-      plans = plans.stream().map(Restorer.this::removeOversizedCandidates).toList();
+      plans =
+          plans.stream()
+              .map(Restorer.this::removeDrainedCandidates)
+              .map(Restorer.this::removeOversizedCandidates)
+              .toList();
       long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
+      boolean areSearchesFailing = 2 * failureCount >= plans.size();
       workClass =
           purpose == Purpose.IMPROVEMENT
                   || purpose == Purpose.PROTECTION
-                  || (isRetry && 2 * failureCount >= plans.size())
+                  || (isRetry && areSearchesFailing)
               ? WorkClass.BACKGROUND
               : WorkClass.RESTORATION;
+      slots.setSearchesFailing(areSearchesFailing);
+      batchSize =
+          isRetry || areSearchesFailing
+              ? BATCH_SIZE
+              : Math.clamp(2L * plans.size(), BATCH_SIZE, MAX_BATCH_SIZE);
       records
           .subList(plans.size(), records.size())
           .reversed()
@@ -491,6 +521,16 @@ public final class Restorer
         : fitting;
   }
 
+  /** Admission lets no path that may still work enter a drain. */
+  private Plan removeDrainedCandidates(Plan plan) {
+    Inventory inventory = state.getInventory();
+    return inventory.getDrains().isEmpty()
+            || pathHealth.selectAction(plan.record()).cause() != DecisionCause.LINK_SUSPECT
+        ? plan
+        : plan.filterCandidates(
+            route -> !Routes.entersDrain(inventory, plan.record(), List.of(route)));
+  }
+
   private void proposeImprovements(long inventoryRevision, List<Plan> plans) {
     List<Restore.Change> changes = new ArrayList<>();
     for (Plan plan : plans) {
@@ -519,8 +559,7 @@ public final class Restorer
                 .build());
       }
     }
-    Lists.partition(changes, BATCH_SIZE)
-        .forEach(batch -> proposeChanges(state.getInventory().getRevision(), batch));
+    proposeChanges(state.getInventory().getRevision(), changes);
   }
 
   private void proposeStandbys(long inventoryRevision, List<Plan> plans) {
@@ -587,6 +626,10 @@ public final class Restorer
   }
 
   private void proposeChanges(long inventoryRevision, List<Restore.Change> changes) {
+    Lists.partition(changes, BATCH_SIZE).forEach(batch -> proposeBatch(inventoryRevision, batch));
+  }
+
+  private void proposeBatch(long inventoryRevision, List<Restore.Change> changes) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
     ProposedBatch batch = new ProposedBatch();
     for (Restore.Change change : changes) {
@@ -630,7 +673,9 @@ public final class Restorer
     if (record != null && !isMarkedDown && !isExhausted && pathHealth.needsPath(record)) {
       // The change lost a race, or its new path has failed already.
       window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
-      addAffected(record);
+      if (isMoved || refusalCountsBySlot.addTo(slot, 1) < MAX_IMMEDIATE_RETRY_COUNT) {
+        addAffected(record);
+      }
     } else if (isMoved) {
       installationsBySlot.putAndMoveToLast(slot, batch.proposalNanos);
       requestBatches();

@@ -1,6 +1,10 @@
 package org.netquorum.reservation.state;
 
 import com.google.common.primitives.Ints;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.wire.Route;
@@ -52,5 +56,20 @@ public final class Routes {
   /** Returns the links of both paths. */
   public static int[] getAllLinks(Route route) {
     return Ints.concat(getLinks(route), getStandbyLinks(route));
+  }
+
+  /** Returns whether a candidate crosses a drain that the path of {@code record} does not. */
+  public static boolean entersDrain(
+      Inventory inventory, @Nullable ReservationRecord record, List<Route> candidates) {
+    Drains drains = inventory.getDrains();
+    if (drains.isEmpty()) {
+      return false;
+    }
+    PathVersion path = record == null ? null : record.getCurrentPath();
+    int[] currentLinks = path == null ? new int[0] : path.links();
+    return candidates.stream()
+        .anyMatch(route ->
+            drains.crossesFurtherDrain(getLinks(route), currentLinks)
+                || drains.crossesDrain(getStandbyLinks(route)));
   }
 }
