@@ -109,6 +109,18 @@ class RestorationPacingTest {
   }
 
   @Test
+  void noShareIsTakenOverWhileTheLogDecidesNoLocalProposal() {
+    ScriptedCluster cluster = createLoadedCluster(30);
+    cluster.leader.setWritable(false);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(640);
+    cluster.leader.setWritable(true);
+    cluster.advanceMillis(100);
+    assertEquals(30, cluster.getBookedMbps(1));
+    assertEquals(0, cluster.sumCounter(Counter.RESTORE_OUTDATED));
+  }
+
+  @Test
   void stalledShareIsTakenOverWhileOtherLinksFlap() {
     // Links 2n and 2n + 1 are the path and the detour between a<n> and b<n>.
     ScriptedCluster cluster =

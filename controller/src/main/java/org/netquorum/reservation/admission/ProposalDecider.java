@@ -13,6 +13,7 @@ import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Revisions;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.ConnectionFences;
@@ -72,10 +73,13 @@ final class ProposalDecider {
         prefetcher.addRequest(
             request.getId(), request.getRequestId(), RequestRules.computeAttemptKey(request));
         if (request.getCandidatesCount() > 0) {
-          Route route = request.getCandidates(0);
-          for (int hop = 0; hop < route.getLinksCount(); hop++) {
-            prefetcher.addLink(route.getLinks(hop));
-          }
+          prefetchRoute(request.getCandidates(0));
+        }
+      } else if (pending.proposal.hasRestore()) {
+        Restore.Change change = pending.proposal.getRestore().getChanges(pending.changeIndex);
+        prefetcher.addMove(change.getSlot());
+        if (change.getCandidatesCount() > 0) {
+          prefetchRoute(change.getCandidates(0));
         }
       }
       Revisions confirmations = pending.proposal.getConfirmations();
@@ -84,6 +88,12 @@ final class ProposalDecider {
       }
     }
     prefetcher.prefetchProposals();
+  }
+
+  private void prefetchRoute(Route route) {
+    for (int hop = 0; hop < route.getLinksCount(); hop++) {
+      state.getPrefetcher().addLink(route.getLinks(hop));
+    }
   }
 
   private void decideProposal(PendingProposal pending) {

@@ -63,11 +63,17 @@ public final class FailureScanner implements ReservationTable.Listener {
      */
     void onCandidateAdded(int slot);
 
-    /** Returns whether the record waits for a search, so that a scan need not decode it. */
+    /**
+     * Returns whether the record waits for a search or a decision, so that a scan need not decode
+     * it.
+     */
     boolean isQueued(int slot);
 
     /** Returns whether so many records wait that a rescan would mostly find them again. */
     boolean hasBacklog();
+
+    /** Returns whether a change that was proposed before {@code nanos} is undecided. */
+    boolean hasProposalBefore(long nanos);
   }
 
   private final ReplicatedLog log;
@@ -210,7 +216,8 @@ public final class FailureScanner implements ReservationTable.Listener {
       needsScan = false;
       new Scan(share, sink::addAffected).submitTask();
     }
-    if (isRescanDue && mayRescan) {
+    // While the local proposals wait in the log, an unchanged share is no sign of a stalled origin.
+    if (isRescanDue && mayRescan && !sink.hasProposalBefore(scheduler.getNanos() - RESCAN_NANOS)) {
       sampleOtherShare();
     }
   }

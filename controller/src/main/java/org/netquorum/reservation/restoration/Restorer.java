@@ -280,7 +280,12 @@ public final class Restorer
 
   @Override
   public boolean isQueued(int slot) {
-    return brokenRecords.slots.containsSlot(slot);
+    return brokenRecords.slots.containsSlot(slot) || proposalsBySlot.containsKey(slot);
+  }
+
+  @Override
+  public boolean hasProposalBefore(long nanos) {
+    return proposalsBySlot.values().stream().anyMatch(batch -> batch.proposalNanos - nanos < 0);
   }
 
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */

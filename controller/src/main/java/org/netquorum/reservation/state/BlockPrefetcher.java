@@ -81,6 +81,10 @@ public final class BlockPrefetcher {
     linkSlots.add(0);
   }
 
+  public void addMove(int slot) {
+    revisedSlots.add(slot);
+  }
+
   public void addConfirmation(int slot) {
     confirmedSlots.add(slot);
   }
