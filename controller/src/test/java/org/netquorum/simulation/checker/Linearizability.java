@@ -1,9 +1,6 @@
 package org.netquorum.simulation.checker;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +9,6 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
@@ -21,6 +17,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.simulation.ClientCall;
+import org.netquorum.simulation.checker.OrderSearch.Step;
 
 /**
  * P1 and P2: the writes, reads and listings of each id have a sequential order that respects real
@@ -31,7 +28,6 @@ import org.netquorum.simulation.ClientCall;
  * <p>The value is the body with the current bandwidth; {@link MonotonicRevisions} checks the rest.
  */
 public final class Linearizability {
-  private static final int MAX_CONFIGURATION_COUNT = 2_000_000;
   private static final Value ABSENT = new Value(0, 0);
 
   /** {@code maxDelayMicros} identifies the body of the reserve. */
@@ -43,62 +39,9 @@ public final class Linearizability {
     }
   }
 
-  /**
-   * One atomic step of the sequential specification.
-   *
-   * @param endTimestamp {@code Long.MAX_VALUE} for a step that may be omitted
-   * @param abandonmentTimestamp no acknowledged write that starts after this may precede the step
-   * @param predecessor the index of a step that must precede this one, or -1
-   * @param revision that of a write's reply, or 0; it only guides the search
-   * @param effect null for a read
-   */
-  private record Step(
-      long startTimestamp,
-      long endTimestamp,
-      long abandonmentTimestamp,
-      int predecessor,
-      Predicate<Value> precondition,
-      long revision,
-      UnaryOperator<Value> effect) {}
-
-  /** {@code finishedSteps} are those that are ordered, or that can no longer take effect. */
-  private record Configuration(BitSet finishedSteps, Value value) {}
-
-  /**
-   * Prunes a configuration that differs from a visited one only by having used up more optional
-   * steps.
-   */
-  private static final class VisitedConfigurations {
-    int count;
-    private final BitSet optionalSteps = new BitSet();
-    private final Map<Configuration, List<BitSet>> finishedStepsByRequiredPart = new HashMap<>();
-
-    VisitedConfigurations(List<Step> steps) {
-      IntStream.range(0, steps.size())
-          .filter(index -> steps.get(index).endTimestamp() == Long.MAX_VALUE)
-          .forEach(optionalSteps::set);
-    }
-
-    /** Returns whether {@code configuration} must be searched. */
-    boolean addConfiguration(Configuration configuration) {
-      BitSet requiredSteps = (BitSet) configuration.finishedSteps().clone();
-      requiredSteps.andNot(optionalSteps);
-      BitSet openSteps = (BitSet) optionalSteps.clone();
-      openSteps.andNot(configuration.finishedSteps());
-      List<BitSet> alternatives =
-          finishedStepsByRequiredPart.computeIfAbsent(
-              new Configuration(requiredSteps, configuration.value()), _ -> new ArrayList<>());
-      if (!alternatives.stream().allMatch(openSteps::intersects)) {
-        return false;
-      }
-      count++;
-      return alternatives.add(configuration.finishedSteps());
-    }
-  }
-
   public void checkHistory(ReservationHistory history) {
     for (String id : history.getIds()) {
-      List<Step> steps = new ArrayList<>();
+      List<Step<Value>> steps = new ArrayList<>();
       Map<Long, Value> valuesByRevision = new HashMap<>();
       Stream.concat(
               history.getReads(id).stream().map(ReservationHistory.Observation::reservation),
@@ -114,7 +57,7 @@ public final class Linearizability {
               addWriteSteps(steps, write, valuesByRevision.get(write.getExpectedRevision())));
       for (ReservationHistory.Observation read : history.getReads(id)) {
         steps.add(
-            new Step(
+            new Step<>(
                 read.startTimestamp(),
                 read.call().getEndTimestamp(),
                 Long.MAX_VALUE,
@@ -124,7 +67,7 @@ public final class Linearizability {
                 null));
       }
       checkCancellations(history.getWrites(id));
-      long blockedTimestamp = searchOrder(steps);
+      long blockedTimestamp = new OrderSearch<>(steps).searchOrder(ABSENT);
       InvariantViolation.check(
           blockedTimestamp == Long.MAX_VALUE,
           this,
@@ -139,7 +82,8 @@ public final class Linearizability {
   /**
    * {@code expectedValue} is that of the write's {@code expected_revision}, or null without one.
    */
-  private static void addWriteSteps(List<Step> steps, WriteOperation write, Value expectedValue) {
+  private static void addWriteSteps(
+      List<Step<Value>> steps, WriteOperation write, Value expectedValue) {
     Predicate<Value> isAbsent = ABSENT::equals;
     Predicate<Value> precondition =
         expectedValue == null ? isAbsent.negate() : expectedValue::equals;
@@ -153,7 +97,7 @@ public final class Linearizability {
     }
     if (write.mayHaveTakenEffect()) {
       steps.add(
-          new Step(
+          new Step<>(
               write.getStartTimestamp(),
               write.getEndTimestamp(),
               write.isOutcomeUnknown() ? write.getAbandonmentTimestamp() : Long.MAX_VALUE,
@@ -180,7 +124,7 @@ public final class Linearizability {
         };
     if (observation != null) {
       steps.add(
-          new Step(
+          new Step<>(
               write.getStartTimestamp(),
               write.getEndTimestamp(),
               Long.MAX_VALUE,
@@ -189,69 +133,6 @@ public final class Linearizability {
               0,
               null));
     }
-  }
-
-  /**
-   * Searches depth-first (Wing and Gong). Returns {@code Long.MAX_VALUE} if an order exists, and
-   * otherwise the end of the step that no order gets past.
-   */
-  private long searchOrder(List<Step> steps) {
-    VisitedConfigurations visited = new VisitedConfigurations(steps);
-    ArrayDeque<Configuration> stack =
-        new ArrayDeque<>(List.of(new Configuration(new BitSet(), ABSENT)));
-    long furthestTimestamp = 0;
-    while (!stack.isEmpty() && furthestTimestamp != Long.MAX_VALUE) {
-      Configuration current = stack.pop();
-      int[] openIndexes =
-          IntStream.range(0, steps.size())
-              .filter(index -> !current.finishedSteps().get(index))
-              .toArray();
-      long firstEndTimestamp =
-          Arrays.stream(openIndexes)
-              .mapToLong(index -> steps.get(index).endTimestamp())
-              .min()
-              .orElse(Long.MAX_VALUE);
-      furthestTimestamp = Math.max(furthestTimestamp, firstEndTimestamp);
-      List<Integer> enabled = new ArrayList<>();
-      for (int index : openIndexes) {
-        Step step = steps.get(index);
-        if (step.startTimestamp() < firstEndTimestamp
-            && (step.predecessor() < 0 || current.finishedSteps().get(step.predecessor()))
-            && step.precondition().test(current.value())) {
-          if (step.effect() == null) {
-            // Taking an enabled read first loses no solution.
-            enabled.clear();
-            enabled.add(index);
-            break;
-          }
-          enabled.add(index);
-        }
-      }
-      // The most likely next step is pushed last: the write with the next revision, or else the
-      // write without one that ends first.
-      long nextRevision =
-          Arrays.stream(openIndexes)
-              .mapToLong(index -> steps.get(index).revision())
-              .filter(revision -> revision > 0)
-              .min()
-              .orElse(0);
-      enabled.sort(
-          Comparator.comparing(
-              steps::get,
-              Comparator.comparingLong(
-                      (Step step) -> step.revision() == nextRevision ? -1 : step.revision())
-                  .thenComparingLong(Step::endTimestamp)
-                  .reversed()));
-      enabled.stream()
-          .map(index -> applyStep(steps, current, index))
-          .filter(visited::addConfiguration)
-          .forEach(stack::push);
-      InvariantViolation.check(
-          visited.count < MAX_CONFIGURATION_COUNT,
-          this,
-          () -> "the search exceeds " + MAX_CONFIGURATION_COUNT + " configurations");
-    }
-    return furthestTimestamp;
   }
 
   /** A reserve that starts after the release that cancels it has no effect. */
@@ -273,21 +154,6 @@ public final class Linearizability {
             () -> "a cancelled reserve took effect: " + write.getLastAttempt());
       }
     }
-  }
-
-  private static Configuration applyStep(List<Step> steps, Configuration current, int index) {
-    Step step = steps.get(index);
-    BitSet finishedSteps = (BitSet) current.finishedSteps().clone();
-    finishedSteps.set(index);
-    if (step.effect() == null) {
-      return new Configuration(finishedSteps, current.value());
-    }
-    if (step.endTimestamp() != Long.MAX_VALUE) {
-      IntStream.range(0, steps.size())
-          .filter(other -> steps.get(other).abandonmentTimestamp() < step.startTimestamp())
-          .forEach(finishedSteps::set);
-    }
-    return new Configuration(finishedSteps, step.effect().apply(current.value()));
   }
 
   private static String describeCalls(
