@@ -8,6 +8,11 @@
   </parent>
   <artifactId>netquorum-controller</artifactId>
 
+  <properties>
+    <!-- Lets bin/test run this module's tests beside those of the other modules. -->
+    <controller.skipTests>${skipTests}</controller.skipTests>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.netquorum</groupId>
@@ -116,6 +121,12 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <skipTests>${controller.skipTests}</skipTests>
+        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import org.netquorum.consensus.simulation.Simulation;
  * Reservations on the real log under simulated faults. {@code -Dnetquorum.seedCount} runs more
  * seeds.
  */
+@Tag("simulation")
 class ReservationSimulationTest {
   @Test
   void fixedSeedsKeepEveryInvariantAndRecover() {

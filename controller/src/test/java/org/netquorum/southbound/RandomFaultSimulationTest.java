@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TrafficMatch;
 
 /** Seeded reservation changes under faults, followed by a phase in which the tables converge. */
+@Tag("simulation")
 class RandomFaultSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("southbound.seeds", 200);
   private static final int STEP_COUNT = 400;
