@@ -14,6 +14,8 @@ import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
+import org.netquorum.api.FinalizeUpgradeRequest;
+import org.netquorum.api.FinalizeUpgradeResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.backup.Backup;
@@ -25,6 +27,7 @@ import org.netquorum.config.OutputFiles;
 import org.netquorum.config.RevocationFile;
 import org.netquorum.init.ClusterInitializer;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -172,6 +175,29 @@ final class LifecycleCommands {
   }
 
   @Command(
+      name = "finalize-upgrade",
+      description =
+          "Raises the cluster version once all controllers support it. Earlier releases can no longer run afterwards.")
+  static final class FinalizeUpgrade extends ClientCommand<FinalizeUpgradeResponse> {
+    @Parameters(
+        paramLabel = "VERSION",
+        arity = "0..1",
+        description = "The new cluster version. Default: the highest that any controller supports.")
+    int version;
+
+    @Override
+    FinalizeUpgradeResponse sendRequest(NetquorumClient client) {
+      return client.finalizeUpgrade(
+          FinalizeUpgradeRequest.newBuilder().setVersion(version).build());
+    }
+
+    @Override
+    void printResponse(FinalizeUpgradeResponse response, PrintWriter output) {
+      output.println("The cluster version is " + response.getClusterVersion() + ".");
+    }
+  }
+
+  @Command(
       name = "drain",
       description = "Moves leadership and all switches away from a controller, until it restarts.")
   static final class Drain extends ClientCommand<DrainResponse> {
@@ -284,7 +310,7 @@ final class LifecycleCommands {
           output -> {
             ByteString.Output export = ByteString.newOutput();
             client.exportBackup(export);
-            Backup.read("the export", export.toByteString().newInput());
+            Backup.read("the export", export.toByteString().newInput(), VersionRange.SUPPORTED);
             export.writeTo(output);
           });
       return Done.getDefaultInstance();

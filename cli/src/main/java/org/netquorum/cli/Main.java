@@ -40,6 +40,7 @@ public final class Main {
           LifecycleCommands.RevokeController.class,
           LifecycleCommands.Drain.class,
           LifecycleCommands.AcceptDisks.class,
+          LifecycleCommands.FinalizeUpgrade.class,
           LifecycleCommands.SaveBackup.class,
           // Client commands.
           TraceCommand.class,

@@ -25,6 +25,10 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
     return status.getCaughtUp() ? counts : "unknown";
   }
 
+  private static String formatVersions(int min, int max) {
+    return max == 0 ? "unknown" : min == max ? Integer.toString(max) : min + "-" + max;
+  }
+
   @Override
   void printResponse(ClusterStatus status, PrintWriter output) {
     if (status.getReadinessOnly()) {
@@ -42,6 +46,7 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
                     status.getLeader().isEmpty() ? "none" : status.getLeader(),
                     status.getTerm(),
                     status.getAppliedIndex()))
+        .addRow("version", formatVersions(status.getClusterVersion(), status.getClusterVersion()))
         .addRow(
             "switches",
             formatCounts(
@@ -81,6 +86,7 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
             "DRAINED",
             "SWITCHES",
             "ROUND_TRIP_MS",
+            "VERSIONS",
             "URL");
     for (ControllerStatus controller : status.getControllersList()) {
       table.addRow(
@@ -91,6 +97,7 @@ final class StatusCommand extends ClientCommand<ClusterStatus> {
           controller.getDrained(),
           controller.getOwnedSwitchCount(),
           controller.getRoundTripMs(),
+          formatVersions(controller.getMinVersion(), controller.getMaxVersion()),
           controller.getApiUrl());
     }
     table.print(output);

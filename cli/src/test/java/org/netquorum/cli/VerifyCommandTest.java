@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.consensus.election.ClusterBootstrap;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.storage.FileLogStorage;
 
 class VerifyCommandTest {
@@ -37,7 +38,7 @@ class VerifyCommandTest {
         1,
         (storage, onDurable) ->
             ClusterBootstrap.storeFirstSnapshot(
-                storage, members, "secret", 1, List.of(), onDurable));
+                storage, members, "secret", VersionRange.FIRST_VERSION, 1, List.of(), onDurable));
     assertResult(0, "CLEAN", "verify", directory.toString());
     assertResult(0, "\"last_index\"", "verify", "--json", directory.toString());
     Files.writeString(directory.resolve("manifest"), "damaged content");

@@ -36,6 +36,7 @@ import org.netquorum.local.FaultInjector.Fault;
 import org.netquorum.local.LocalCluster;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 
 /** A local cluster of three controllers, with the actions of its operator. */
 final class TestCluster implements AutoCloseable {
@@ -198,8 +199,27 @@ final class TestCluster implements AutoCloseable {
     return processes.getLast();
   }
 
+  /** Starts the controller as a release that supports {@code versions}. {@link #close} kills it. */
+  Process startRelease(String id, VersionRange versions) throws IOException {
+    processes.add(
+        startJvm(
+            getLogFile(id),
+            List.of(),
+            VersionedController.class,
+            getConfigFile(id),
+            versions.min(),
+            versions.max()));
+    return processes.getLast();
+  }
+
   /** Starts a CLI command in its own process, through the programs in {@code prefix}. */
   static Process startProcess(Path logFile, List<String> prefix, Object... arguments)
+      throws IOException {
+    return startJvm(logFile, prefix, Main.class, arguments);
+  }
+
+  private static Process startJvm(
+      Path logFile, List<String> prefix, Class<?> mainClass, Object... arguments)
       throws IOException {
     List<String> command = new ArrayList<>(prefix);
     command.addAll(
@@ -213,7 +233,7 @@ final class TestCluster implements AutoCloseable {
             "-XX:+ExitOnOutOfMemoryError",
             "-cp",
             System.getProperty("java.class.path"),
-            Main.class.getName()));
+            mainClass.getName()));
     Stream.of(arguments).map(Object::toString).forEach(command::add);
     return new ProcessBuilder(command)
         .redirectErrorStream(true)

@@ -32,6 +32,8 @@ import org.netquorum.api.ExportBackupRequest;
 import org.netquorum.api.FailureImpact;
 import org.netquorum.api.FailureScenario;
 import org.netquorum.api.FenceToken;
+import org.netquorum.api.FinalizeUpgradeRequest;
+import org.netquorum.api.FinalizeUpgradeResponse;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.GetInventoryRequest;
@@ -441,6 +443,13 @@ public final class NetquorumClient implements AutoCloseable {
 
   public ClusterStatus getStatus() {
     return await(getStatusAsync());
+  }
+
+  /**
+   * Raises the cluster version once all members support it, and so ends the option to roll back.
+   */
+  public FinalizeUpgradeResponse finalizeUpgrade(FinalizeUpgradeRequest request) {
+    return await(callForValue(ClusterServiceGrpc.getFinalizeUpgradeMethod(), request));
   }
 
   /**

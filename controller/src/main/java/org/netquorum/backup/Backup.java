@@ -14,6 +14,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.model.MeterIds;
+import org.netquorum.model.VersionRange;
 
 /**
  * The content of a backup file: a gzip stream, which has its own checksum, of the magic number, the
@@ -21,11 +22,13 @@ import org.netquorum.model.MeterIds;
  * version 3 {@code lowestMeterId}, in version 3 a list of meter bursts, and the snapshot of the
  * reservation class.
  *
+ * @param clusterVersion also the format version, from 4 on
  * @param index at least as large as every log index and sequence number in the snapshot
  * @param maxEpoch the highest ownership epoch at the time of the backup
  * @param lowestMeterId the lowest first meter id of this cluster and those it was restored from
  */
 public record Backup(
+    int clusterVersion,
     long index,
     long maxEpoch,
     int firstMeterId,
@@ -41,9 +44,6 @@ public record Backup(
 
   private static final int VERSION_WITH_BURSTS = 3;
 
-  /** Has records that release 0.3.0 would misread. */
-  private static final int VERSION = 4;
-
   public Backup {
     MeterIds.validateFirstId("the first meter id", firstMeterId);
     MeterIds.validateFirstId("the lowest meter id", lowestMeterId);
@@ -53,7 +53,7 @@ public record Backup(
   public void writeTo(OutputStream output) throws IOException {
     try (DataOutputStream data = new DataOutputStream(new FastGzipStream(output))) {
       data.writeInt(MAGIC);
-      data.writeInt(VERSION);
+      data.writeInt(clusterVersion);
       data.writeLong(index);
       data.writeLong(maxEpoch);
       data.writeInt(firstMeterId);
@@ -64,18 +64,30 @@ public record Backup(
 
   /** Reads and verifies the whole file. */
   public static Backup read(Path file) throws IOException {
+    return read(file, VersionRange.SUPPORTED);
+  }
+
+  /** Like {@link #read(Path)}, for a release with {@code supportedVersions}. */
+  public static Backup read(Path file, VersionRange supportedVersions) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      return read(file.toString(), input);
+      return read(file.toString(), input, supportedVersions);
     }
   }
 
   /** Reads and verifies all of {@code input}, which errors call {@code sourceName}. */
-  public static Backup read(String sourceName, InputStream input) throws IOException {
+  public static Backup read(String sourceName, InputStream input, VersionRange supportedVersions)
+      throws IOException {
     try (DataInputStream data = new DataInputStream(new GZIPInputStream(input, 1 << 16))) {
       int version = data.readInt() == MAGIC ? data.readInt() : 0;
-      if (version < VERSION_WITHOUT_METER_ID || version > VERSION) {
+      if (version < VERSION_WITHOUT_METER_ID || version > supportedVersions.max()) {
         throw new IOException(
-            "it does not have format version " + VERSION_WITHOUT_METER_ID + " to " + VERSION);
+            "it does not have format version "
+                + VERSION_WITHOUT_METER_ID
+                + " to "
+                + supportedVersions.max()
+                + (version > 0
+                    ? ", but " + version + "; use a release that supports that cluster version"
+                    : ""));
       }
       long index = data.readLong();
       long maxEpoch = data.readLong();
@@ -86,7 +98,12 @@ public record Backup(
         data.skipNBytes(2L * Integer.BYTES * data.readInt());
       }
       return new Backup(
-          index, maxEpoch, firstMeterId, lowestMeterId, ByteString.readFrom(data)::writeTo);
+          VersionRange.decodeVersion(version),
+          index,
+          maxEpoch,
+          firstMeterId,
+          lowestMeterId,
+          ByteString.readFrom(data)::writeTo);
     } catch (IOException | IllegalArgumentException e) {
       String cause = e instanceof EOFException ? "unexpected end of file" : e.getMessage();
       throw new IOException(sourceName + " is not a complete netquorum backup: " + cause, e);

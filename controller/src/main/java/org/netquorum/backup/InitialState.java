@@ -9,6 +9,7 @@ import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
 import org.netquorum.model.IdentifierFloors;
+import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.RestoredSnapshots;
@@ -18,10 +19,12 @@ import org.netquorum.storage.FileLogStorage;
 public final class InitialState {
 
   private final String logSecret = UUID.randomUUID().toString();
+  private final int clusterVersion;
   private final long index;
   private final List<Snapshot> states;
 
-  private InitialState(long index, Snapshot reservations, Snapshot owners) {
+  private InitialState(int clusterVersion, long index, Snapshot reservations, Snapshot owners) {
+    this.clusterVersion = clusterVersion;
     this.index = index;
     states = List.of(reservations, owners);
   }
@@ -32,7 +35,10 @@ public final class InitialState {
     ByteString.Output reservations = ByteString.newOutput();
     new ReservationStateMachine(1).captureSnapshot().writeTo(reservations);
     return new InitialState(
-        1, reservations::writeTo, OwnershipStateMachine.createEmptySnapshot(0, firstMeterId));
+        VersionRange.SUPPORTED.max(),
+        1,
+        reservations::writeTo,
+        OwnershipStateMachine.createEmptySnapshot(0, firstMeterId));
   }
 
   /** Returns the state of {@code backup}, with identifiers above those of all earlier clusters. */
@@ -42,6 +48,7 @@ public final class InitialState {
     ByteString.Output reservations = ByteString.newOutput();
     backup.reservations().writeTo(reservations);
     return new InitialState(
+        Math.max(backup.clusterVersion(), VersionRange.SUPPORTED.min()),
         IdentifierFloors.computeIndexFloor(backup.index(), nowMicros),
         RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
         OwnershipStateMachine.createEmptySnapshot(
@@ -57,6 +64,6 @@ public final class InitialState {
         config.id(),
         (storage, onDurable) ->
             ClusterBootstrap.storeFirstSnapshot(
-                storage, config.members(), logSecret, index, states, onDurable));
+                storage, config.members(), logSecret, clusterVersion, index, states, onDurable));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.quorum.QuorumRules;
 
 /**
@@ -31,7 +32,8 @@ public record ConsensusOptions(
     boolean commitNoticesOnly,
     Limits limits,
     InstantSource wallClock,
-    Set<Integer> revokedIds) {
+    Set<Integer> revokedIds,
+    VersionRange supportedVersions) {
   /**
    * Memory and message bounds. Entries count as their payload plus a fixed overhead.
    *
@@ -83,7 +85,8 @@ public record ConsensusOptions(
         false,
         Limits.DEFAULT,
         InstantSource.fixed(Instant.EPOCH),
-        Set.of());
+        Set.of(),
+        VersionRange.SUPPORTED);
   }
 
   public ConsensusOptions withDirectFanOut() {
@@ -95,12 +98,21 @@ public record ConsensusOptions(
         commitNoticesOnly,
         limits,
         wallClock,
-        revokedIds);
+        revokedIds,
+        supportedVersions);
   }
 
   public ConsensusOptions withCommitNoticesOnly() {
     return new ConsensusOptions(
-        localId, members, toleratedRollbacks, directFanOut, true, limits, wallClock, revokedIds);
+        localId,
+        members,
+        toleratedRollbacks,
+        directFanOut,
+        true,
+        limits,
+        wallClock,
+        revokedIds,
+        supportedVersions);
   }
 
   public ConsensusOptions withLimits(Limits newLimits) {
@@ -112,7 +124,8 @@ public record ConsensusOptions(
         commitNoticesOnly,
         newLimits,
         wallClock,
-        revokedIds);
+        revokedIds,
+        supportedVersions);
   }
 
   public ConsensusOptions withWallClock(InstantSource clock) {
@@ -124,7 +137,8 @@ public record ConsensusOptions(
         commitNoticesOnly,
         limits,
         clock,
-        revokedIds);
+        revokedIds,
+        supportedVersions);
   }
 
   public ConsensusOptions withRevokedIds(Set<Integer> ids) {
@@ -136,6 +150,20 @@ public record ConsensusOptions(
         commitNoticesOnly,
         limits,
         wallClock,
-        Set.copyOf(ids));
+        Set.copyOf(ids),
+        supportedVersions);
+  }
+
+  public ConsensusOptions withSupportedVersions(VersionRange versions) {
+    return new ConsensusOptions(
+        localId,
+        members,
+        toleratedRollbacks,
+        directFanOut,
+        commitNoticesOnly,
+        limits,
+        wallClock,
+        revokedIds,
+        versions);
   }
 }

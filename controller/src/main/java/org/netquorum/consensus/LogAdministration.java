@@ -111,6 +111,12 @@ public interface LogAdministration {
   CompletableFuture<Void> changeDrain(DrainChange.Kind kind, WorkingMembers working);
 
   /**
+   * Raises the cluster version to {@code version}, or for 0 to the highest that any running member
+   * supports. It is refused unless every member runs and supports that version.
+   */
+  CompletableFuture<Void> finalizeUpgrade(int version);
+
+  /**
    * Declares that no disk of a running controller was rolled back, so that a majority of them can
    * elect a leader after a full restart. Acknowledged writes are lost if that is untrue. Needs no
    * leader, and lapses once one is elected or after 10 seconds. It is refused if a membership

@@ -3,6 +3,7 @@ package org.netquorum.consensus;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.netquorum.consensus.wire.VersionChange;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 
@@ -129,5 +130,8 @@ public interface ReplicatedLog {
     default void onProgress() {}
 
     default void onMembersChanged(List<Member> members) {}
+
+    /** Called while the entry that raises the cluster version is applied. */
+    default void onVersionChanged(VersionChange change) {}
   }
 }

@@ -5,6 +5,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 
 /** A transport whose channels discard every message from or to a controller that is no member. */
 public final class MemberTransport implements PeerTransport {
@@ -67,6 +68,11 @@ public final class MemberTransport implements PeerTransport {
   @Override
   public @Nullable Member findConfiguredMember(int peerId) {
     return transport.findConfiguredMember(peerId);
+  }
+
+  @Override
+  public @Nullable VersionRange findSupportedVersions(int peerId) {
+    return transport.findSupportedVersions(peerId);
   }
 
   @Override

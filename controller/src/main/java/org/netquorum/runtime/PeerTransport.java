@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 
 /** The connections of one controller to the others. Callable from any thread. */
 public interface PeerTransport {
@@ -23,6 +24,9 @@ public interface PeerTransport {
 
   /** Returns a connected peer as its own configuration file describes it, or null. */
   @Nullable Member findConfiguredMember(int peerId);
+
+  /** Returns the range in the peer's last handshake, even a refused one, or null. */
+  @Nullable VersionRange findSupportedVersions(int peerId);
 
   /** Returns the setting of the peer's last connected process, or 0 ms if none has connected. */
   FlowCacheLag getConfiguredLag(int peerId);

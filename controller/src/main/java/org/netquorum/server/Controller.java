@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.WorkerPool;
 import org.netquorum.security.SwitchCertificates;
@@ -40,8 +41,15 @@ public final class Controller {
    */
   public static void start(ControllerConfig config, ConnectionInterceptor interceptor)
       throws IOException {
+    start(config, VersionRange.SUPPORTED, interceptor);
+  }
+
+  /** Starts the controller with another release's {@code supportedVersions}, to test upgrades. */
+  public static void start(
+      ControllerConfig config, VersionRange supportedVersions, ConnectionInterceptor interceptor)
+      throws IOException {
     SocketTransport.requireEpoll();
-    ProcessEnvironment environment = new ProcessEnvironment(config, interceptor);
+    ProcessEnvironment environment = new ProcessEnvironment(config, supportedVersions, interceptor);
     bindListeners(config, environment, startAssembly(config, environment));
   }
 
@@ -106,6 +114,7 @@ public final class Controller {
     Member local = config.getLocalMember();
     Credentials credentials = config.credentials();
     PeerNetwork network = environment.getPeerTransport();
+    network.setClusterVersion(assembly.getLog()::getClusterVersion);
     network.start(
         config.bindAddress(), local, config.flowCacheLag(), assembly.getLog().getIncarnation());
     // On another thread, this could overwrite a newer list from the log's listener.

@@ -335,6 +335,7 @@ public final class ControllerAssembly {
             network.setRemovedMembers(log.getRemovedMembers());
           }
         });
+    log.addListener(new VersionEventRecorder(reservationState));
     log.start(migratingState, ownershipState);
     view.setProbeExtensionMillis(Integer.getInteger("netquorum.probeExtensionMillis", 0));
     view.start();
@@ -387,7 +388,7 @@ public final class ControllerAssembly {
         new MemberProbe(
             log, network.openChannel(stateThread, MEMBER_PROBE_TOPIC), network.getHealth());
     memberProbe.start(stateThread);
-    Lifecycle lifecycle = new Lifecycle(log, ownership, memberProbe);
+    Lifecycle lifecycle = new Lifecycle(log, network, ownership, memberProbe);
     return List.of(
         new ReservationGrpcService(
             stateThread, reservations, reservationFeed, encoder, usageReader, backgroundPool),
@@ -446,7 +447,7 @@ public final class ControllerAssembly {
     return ownershipState;
   }
 
-  public ReplicatedLog getLog() {
+  public ConsensusModule getLog() {
     return log;
   }
 

@@ -18,6 +18,7 @@ import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ControllerThread;
@@ -40,15 +41,18 @@ final class ProcessEnvironment implements ControllerEnvironment {
   private static final int BACKGROUND_THREAD_COUNT = 2;
 
   private final ControllerConfig config;
+  private final VersionRange supportedVersions;
   private final Map<ControllerThread, EventLoopScheduler> schedulers =
       new EnumMap<>(ControllerThread.class);
   private final Map<WorkerPool, Executor> pools = new EnumMap<>(WorkerPool.class);
   private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
   private final PeerNetwork network;
 
-  ProcessEnvironment(ControllerConfig config, ConnectionInterceptor interceptor)
+  ProcessEnvironment(
+      ControllerConfig config, VersionRange supportedVersions, ConnectionInterceptor interceptor)
       throws IOException {
     this.config = config;
+    this.supportedVersions = supportedVersions;
     for (ControllerThread thread : ControllerThread.values()) {
       schedulers.put(thread, new EventLoopScheduler(getThreadName(thread)));
     }
@@ -60,6 +64,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
         new PeerNetwork(
             config.clusterId(),
             config.id(),
+            supportedVersions,
             getScheduler(ControllerThread.SWITCH),
             List.of(
                 getScheduler(ControllerThread.CONSENSUS),
@@ -103,7 +108,8 @@ final class ProcessEnvironment implements ControllerEnvironment {
 
   @Override
   public LogStorage openLogStorage(Scheduler owner) throws IOException {
-    return FileLogStorage.open(config.dataDirectory(), config.clusterId(), config.id(), owner);
+    return FileLogStorage.open(
+        config.dataDirectory(), config.clusterId(), config.id(), supportedVersions, owner);
   }
 
   @Override
@@ -174,6 +180,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
     ConsensusOptions options =
         ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks())
             .withWallClock(getWallClock())
+            .withSupportedVersions(supportedVersions)
             .withRevokedIds(config.revokedIds());
     if (Boolean.getBoolean("netquorum.directFanOut")) {
       options = options.withDirectFanOut();

@@ -22,13 +22,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.storage.wire.Manifest;
 
 /** An exclusively locked data directory: its file names, its manifest and its quarantine. */
 final class DataDirectory implements AutoCloseable {
-  /** Each version has the same layout, but entries that the previous release would misread. */
-  static final int FORMAT_VERSION = 4;
-
   static final String MANIFEST_NAME = "manifest";
   static final String LOCK_NAME = "lock";
 
@@ -44,14 +42,19 @@ final class DataDirectory implements AutoCloseable {
   private final Path path;
   private final FileChannel lockFile;
   private final AtomicLong lastFileNumber = new AtomicLong();
+  private final VersionRange supportedVersions;
 
-  private DataDirectory(Path path, FileChannel lockFile) {
+  /** The cluster version. Each has the same layout, but entries that earlier ones would misread. */
+  private volatile int formatVersion = VersionRange.FIRST_VERSION;
+
+  private DataDirectory(Path path, FileChannel lockFile, VersionRange supportedVersions) {
+    this.supportedVersions = supportedVersions;
     this.path = path;
     this.lockFile = lockFile;
   }
 
   /** Locks an existing directory. */
-  static DataDirectory lock(Path directory) throws IOException {
+  static DataDirectory lock(Path directory, VersionRange supportedVersions) throws IOException {
     Path path = directory.toRealPath();
     String lockedMessage = "data directory " + path + " is locked by a running controller";
     if (!LOCKED_PATHS.add(path)) {
@@ -63,7 +66,7 @@ final class DataDirectory implements AutoCloseable {
       if (lockFile.tryLock() == null) {
         throw new IOException(lockedMessage);
       }
-      var locked = new DataDirectory(path, lockFile);
+      var locked = new DataDirectory(path, lockFile, supportedVersions);
       for (Path file : locked.listDataFiles()) {
         locked.lastFileNumber.accumulateAndGet(parseFileNumber(file), Math::max);
       }
@@ -110,6 +113,15 @@ final class DataDirectory implements AutoCloseable {
 
   Path getPath() {
     return path;
+  }
+
+  /** Returns the version of the manifest that was last read, or of the next one to be written. */
+  int getFormatVersion() {
+    return formatVersion;
+  }
+
+  void setFormatVersion(int version) {
+    formatVersion = version;
   }
 
   Path getManifestFile() {
@@ -160,14 +172,16 @@ final class DataDirectory implements AutoCloseable {
       throw new CorruptFileException(file, "checksum mismatch");
     }
     int version = bytes.getInt();
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > supportedVersions.max()) {
       throw new IOException(
           file
               + ": format version is "
               + version
               + ", and this release reads 1 to "
-              + FORMAT_VERSION);
+              + supportedVersions.max()
+              + "; run a release that supports that cluster version");
     }
+    formatVersion = VersionRange.decodeVersion(version);
     return Manifest.parseFrom(bytes.limit(checksumOffset));
   }
 
@@ -175,7 +189,7 @@ final class DataDirectory implements AutoCloseable {
   void writeManifest(Manifest manifest) throws IOException {
     byte[] payload = manifest.toByteArray();
     ByteBuffer bytes = ByteBuffer.allocate(MANIFEST_HEADER_BYTES + payload.length + Integer.BYTES);
-    bytes.putInt(MANIFEST_MAGIC).putInt(FORMAT_VERSION).put(payload);
+    bytes.putInt(MANIFEST_MAGIC).putInt(formatVersion).put(payload);
     bytes.putInt(computeChecksum(bytes, 0, bytes.position()));
     Path temporaryFile = path.resolve("manifest.tmp");
     try (FileChannel channel = FileChannel.open(temporaryFile, CREATE, WRITE, TRUNCATE_EXISTING)) {

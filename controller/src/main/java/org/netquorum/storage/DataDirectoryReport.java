@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 
 /**
  * The result of checking a stopped controller's data directory against its checksums.
@@ -32,7 +33,7 @@ public record DataDirectoryReport(
         && !Files.exists(dataDirectory.resolve(DataDirectory.LOCK_NAME))) {
       throw new IOException(dataDirectory + " is not a data directory: it has no manifest");
     }
-    try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
+    try (DataDirectory directory = DataDirectory.lock(dataDirectory, VersionRange.SUPPORTED)) {
       StoredState state = StoredState.read(directory);
       LogStorage.Condition condition = state.toRecovery().condition();
       List<String> problems = state.problems();

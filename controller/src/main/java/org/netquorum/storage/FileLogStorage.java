@@ -21,6 +21,8 @@ import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.Vote;
+import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.storage.wire.Manifest;
 import org.netquorum.storage.wire.SegmentRecord;
 import org.netquorum.storage.wire.SnapshotRecord;
@@ -52,6 +54,9 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   /** Confined to the disk thread. */
   private final List<Runnable> syncCallbacks = new ArrayList<>();
 
+  /** Confined to the consensus thread; {@link #directory} gets it in the order of the mutations. */
+  private int clusterVersion;
+
   private volatile @Nullable LogWriter writer;
   private volatile @Nullable SnapshotRecord newestSnapshot;
 
@@ -63,6 +68,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       int segmentBytes) {
     this.directory = directory;
     this.clusterId = clusterId;
+    clusterVersion = directory.getFormatVersion();
     this.controllerId = controllerId;
     this.consensusThread = consensusThread;
     Consumer<Throwable> failureHandler =
@@ -79,15 +85,21 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
   /**
    * Locks a data directory; a missing or empty one recovers as {@code EMPTY}.
    *
-   * @throws IOException if it is locked, has a newer format, or belongs to another controller
+   * @throws IOException if it is locked, has an unsupported version, or belongs to another
+   *     controller
    */
   public static FileLogStorage open(
-      Path dataDirectory, String clusterId, int controllerId, Executor consensusThread)
+      Path dataDirectory,
+      String clusterId,
+      int controllerId,
+      VersionRange supportedVersions,
+      Executor consensusThread)
       throws IOException {
     return open(
         dataDirectory,
         clusterId,
         controllerId,
+        supportedVersions,
         consensusThread,
         SEGMENT_BYTES + controllerId * SEGMENT_STAGGER_BYTES);
   }
@@ -96,6 +108,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       Path dataDirectory,
       String clusterId,
       int controllerId,
+      VersionRange supportedVersions,
       Executor consensusThread,
       int segmentBytes)
       throws IOException {
@@ -103,9 +116,9 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       Files.createDirectories(dataDirectory);
       DataDirectory.syncPath(dataDirectory.resolve(".."));
     }
-    DataDirectory directory = DataDirectory.lock(dataDirectory);
+    DataDirectory directory = DataDirectory.lock(dataDirectory, supportedVersions);
     try {
-      checkIdentity(directory, clusterId, controllerId);
+      checkManifest(directory, clusterId, controllerId, supportedVersions);
     } catch (CorruptFileException e) {
       LOGGER.debug("recovery will quarantine the directory", e);
     } catch (IOException e) {
@@ -131,7 +144,8 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
       throws IOException {
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     AtomicBoolean durable = new AtomicBoolean();
-    try (FileLogStorage storage = open(dataDirectory, clusterId, controllerId, callbacks::add)) {
+    try (FileLogStorage storage =
+        open(dataDirectory, clusterId, controllerId, VersionRange.SUPPORTED, callbacks::add)) {
       bootstrap.accept(storage, () -> durable.set(true));
       while (!durable.get()) {
         callbacks.take().run();
@@ -169,6 +183,17 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
             .setTerm(vote.term())
             .setVotedId(vote.candidateId())
             .setVotedIncarnation(vote.candidateIncarnation()));
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  @Override
+  public void saveClusterVersion(int version) {
+    clusterVersion = version;
+    diskThread.submit(() -> getWriter().writeFormatVersion(version));
   }
 
   @Override
@@ -277,7 +302,8 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
     }
   }
 
-  private static void checkIdentity(DataDirectory directory, String clusterId, int controllerId)
+  private static void checkManifest(
+      DataDirectory directory, String clusterId, int controllerId, VersionRange supportedVersions)
       throws IOException {
     Manifest manifest = directory.readManifest();
     if (manifest != null
@@ -291,6 +317,17 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
                   manifest.getClusterId(),
                   controllerId,
                   clusterId));
+    }
+    // An incomplete directory may not have learned the cluster version yet.
+    if (manifest != null
+        && manifest.getCondition() == StoredCondition.STORED_CONDITION_CLEAN
+        && !supportedVersions.contains(directory.getFormatVersion())) {
+      throw new IOException(
+          "data directory %s: %s"
+              .formatted(
+                  directory.getPath(),
+                  supportedVersions.describeExclusion(
+                      Member.formatId(controllerId), directory.getFormatVersion())));
     }
   }
 

@@ -68,6 +68,12 @@ final class LogWriter implements AutoCloseable {
     return manifest;
   }
 
+  void writeFormatVersion(int version) throws IOException {
+    editManifest();
+    directory.setFormatVersion(version);
+    writeManifest();
+  }
+
   void append(List<LogEntry> entries) throws IOException {
     for (LogEntry entry : entries) {
       long expectedIndex = segments.getLast().getNextIndex() + pendingEntries.size();

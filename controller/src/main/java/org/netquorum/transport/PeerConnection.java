@@ -237,6 +237,7 @@ final class PeerConnection extends ByteToMessageDecoder {
       var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
       PeerCertificates.checkName(certificate, peerId, endpoint.getMember(peerId));
     }
+    settings.versions().checkHello(hello);
     if (!hello.getRefusal().isEmpty()) {
       throw new IOException("a peer refuses this controller: " + hello.getRefusal());
     }
@@ -259,7 +260,9 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private void sendHello(int receiverId, String refusal) {
     byte[] hello =
-        endpoint.getHello().toBuilder()
+        settings
+            .versions()
+            .addVersions(endpoint.getHello().toBuilder())
             .setReceiverId(receiverId)
             .setRefusal(refusal)
             .build()

@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.PeerTransport;
@@ -79,6 +81,7 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
   public PeerNetwork(
       String clusterId,
       int localId,
+      VersionRange supportedVersions,
       EventLoopScheduler switchScheduler,
       List<EventLoopScheduler> otherSchedulers,
       @Nullable SslContext serverContext,
@@ -92,7 +95,8 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
             clientContext,
             interceptor,
             new PeerProcesses(switchScheduler::getNanos, peerId -> getHealth().isAlive(peerId)),
-            new HandshakeProblems(switchScheduler::getNanos));
+            new HandshakeProblems(switchScheduler::getNanos),
+            new PeerVersions(supportedVersions));
 
     this.switchScheduler = switchScheduler;
     var switchEndpoint = new PeerEndpoint(settings, switchScheduler, FIRST_SELECTOR);
@@ -148,6 +152,16 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
   @Override
   public FlowCacheLag getConfiguredLag(int peerId) {
     return settings.processes().getConfiguredLag(peerId);
+  }
+
+  @Override
+  public @Nullable VersionRange findSupportedVersions(int peerId) {
+    return settings.versions().findRange(peerId);
+  }
+
+  /** Sets the cluster version of later handshakes, which read it on any thread; 0 is unknown. */
+  public void setClusterVersion(IntSupplier clusterVersion) {
+    settings.versions().setClusterVersion(clusterVersion);
   }
 
   /**

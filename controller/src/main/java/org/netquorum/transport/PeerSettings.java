@@ -16,8 +16,9 @@ record PeerSettings(
     @Nullable SslContext clientContext,
     ConnectionInterceptor interceptor,
     PeerProcesses processes,
-    HandshakeProblems problems) {
-  /** Release 0.1.0 has version 1. */
+    HandshakeProblems problems,
+    PeerVersions versions) {
+  /** Releases 0.1.0 to 0.3.0 have 1 to 3. All later ones keep 4, and use {@link PeerVersions}. */
   static final int PROTOCOL_VERSION = 4;
 
   static IOException createAddressError(int actualId, int expectedId) {
@@ -50,7 +51,7 @@ record PeerSettings(
     int senderId = hello.getSenderId();
     if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
       throw new IOException(
-          "protocol_version of %s is %d, expected %d; all controllers must run the same release, so stop them all to upgrade"
+          "protocol_version of %s is %d, expected %d; releases before 0.4.0 cannot run beside others, so stop them all to upgrade"
               .formatted(Member.formatId(senderId), hello.getProtocolVersion(), PROTOCOL_VERSION));
     }
     if (!hello.getClusterId().equals(clusterId)) {

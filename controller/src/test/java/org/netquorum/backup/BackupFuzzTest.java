@@ -17,7 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupFuzzTest {
   private static final byte[] CONTENT =
       "a snapshot, a snapshot of reservations".getBytes(StandardCharsets.US_ASCII);
-  private static final Backup BACKUP = new Backup(7, 3, 101, 51, output -> output.write(CONTENT));
+  private static final Backup BACKUP =
+      new Backup(4, 7, 3, 101, 51, output -> output.write(CONTENT));
 
   @TempDir Path directory;
 
@@ -46,7 +47,7 @@ class BackupFuzzTest {
   @Test
   void firstMeterIdIsKept() throws IOException {
     for (int firstMeterId : new int[] {1, 101}) {
-      byte[] encoded = encodeBackup(new Backup(7, 3, firstMeterId, 1, BACKUP.reservations()));
+      byte[] encoded = encodeBackup(new Backup(4, 7, 3, firstMeterId, 1, BACKUP.reservations()));
       Path file = Files.write(directory.resolve("backup"), encoded);
       assertEquals(firstMeterId, Backup.read(file).firstMeterId());
     }

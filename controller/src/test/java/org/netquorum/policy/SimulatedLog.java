@@ -168,6 +168,11 @@ final class SimulatedLog implements LogAdministration {
   }
 
   @Override
+  public CompletableFuture<Void> finalizeUpgrade(int version) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Void> acceptDisks() {
     throw new UnsupportedOperationException();
   }

@@ -34,6 +34,7 @@ import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
+import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -200,6 +201,7 @@ public final class ControllerHost {
         initializer.openLogStorage(initializer.apiThread),
         founders,
         "secret",
+        VersionRange.FIRST_VERSION,
         1,
         List.of(
             new ReservationStateMachine(id).captureSnapshot(),

@@ -12,6 +12,7 @@ import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
@@ -92,6 +93,11 @@ final class SimulatedPeerTransport implements PeerTransport {
   @Override
   public void setRemovedMembers(List<Member> newMembers) {
     removedMembers = List.copyOf(newMembers);
+  }
+
+  @Override
+  public VersionRange findSupportedVersions(int peerId) {
+    return VersionRange.SUPPORTED;
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.LogStorage.Condition;
 import org.netquorum.consensus.log.Vote;
+import org.netquorum.model.VersionRange;
 import org.netquorum.storage.wire.SegmentRecord;
 
 /** Starts from a snapshot at index 10 and entries through 60, in several segments. */
@@ -41,7 +42,7 @@ class DamagedDirectoryTest {
       harness.appendSynced(createEntries(1, 60, 3));
       harness.writeSnapshot(10, 3, new byte[100]);
     }
-    try (var locked = DataDirectory.lock(directory)) {
+    try (var locked = DataDirectory.lock(directory, VersionRange.SUPPORTED)) {
       StoredState state = StoredState.read(locked);
       segments = state.segments();
       snapshotFile = locked.getSnapshotFile(state.manifest().getSnapshot().getFileNumber());
@@ -49,7 +50,7 @@ class DamagedDirectoryTest {
   }
 
   private StoredState readState() throws IOException {
-    try (var locked = DataDirectory.lock(directory)) {
+    try (var locked = DataDirectory.lock(directory, VersionRange.SUPPORTED)) {
       return StoredState.read(locked);
     }
   }

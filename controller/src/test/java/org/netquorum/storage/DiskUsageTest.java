@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.model.VersionRange;
 
 /** The size of a data directory follows its entries, and not its number of segments. */
 class DiskUsageTest {
@@ -50,7 +51,9 @@ class DiskUsageTest {
     Path spare = Files.write(directory.resolve("segment-0000000099"), new byte[100]);
     // The manifest cannot be written, as on a full volume.
     Files.createDirectory(directory.resolve("manifest.tmp"));
-    try (var storage = FileLogStorage.open(directory, "cluster", 1, _ -> {}, SEGMENT_BYTES)) {
+    try (var storage =
+        FileLogStorage.open(
+            directory, "cluster", 1, VersionRange.SUPPORTED, _ -> {}, SEGMENT_BYTES)) {
       assertThrows(UncheckedIOException.class, storage::recover);
     }
     assertFalse(Files.exists(spare));
@@ -66,7 +69,7 @@ class DiskUsageTest {
   }
 
   private void assertSizeFollowsEntries(long lastIndex) throws IOException {
-    try (var locked = DataDirectory.lock(directory)) {
+    try (var locked = DataDirectory.lock(directory, VersionRange.SUPPORTED)) {
       StoredState state = StoredState.read(locked);
       assertEquals(List.of(), state.problems());
       assertEquals(createEntries(1, lastIndex, 1), state.entries());

@@ -23,6 +23,7 @@ import org.netquorum.consensus.log.LogStorage.Condition;
 import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.Vote;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 
 class FileLogStorageTest {
   private static final List<Member> MEMBERS = List.of(new Member(1, "a", "127.0.0.1", 1, 2, 3));
@@ -36,7 +37,7 @@ class FileLogStorageTest {
         1,
         (storage, onDurable) ->
             ClusterBootstrap.storeFirstSnapshot(
-                storage, MEMBERS, "secret", 1, List.of(), onDurable));
+                storage, MEMBERS, "secret", VersionRange.FIRST_VERSION, 1, List.of(), onDurable));
   }
 
   @Test
@@ -71,9 +72,13 @@ class FileLogStorageTest {
   void directoryOfAnotherClusterOrControllerIsRefused() throws Exception {
     initializeDirectory();
     var failure =
-        assertThrows(IOException.class, () -> FileLogStorage.open(directory, "other", 1, _ -> {}));
+        assertThrows(
+            IOException.class,
+            () -> FileLogStorage.open(directory, "other", 1, VersionRange.SUPPORTED, _ -> {}));
     assertTrue(failure.getMessage().contains("expected c1 of cluster other"));
-    assertThrows(IOException.class, () -> FileLogStorage.open(directory, "cluster", 2, _ -> {}));
+    assertThrows(
+        IOException.class,
+        () -> FileLogStorage.open(directory, "cluster", 2, VersionRange.SUPPORTED, _ -> {}));
     assertEquals(List.of(), DataDirectoryReport.create(directory).problems());
   }
 

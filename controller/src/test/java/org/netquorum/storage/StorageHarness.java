@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.SnapshotInfo;
+import org.netquorum.model.VersionRange;
 
 /** A recovered storage with small segments, whose callbacks run on the test's thread. */
 final class StorageHarness implements AutoCloseable {
@@ -25,7 +26,9 @@ final class StorageHarness implements AutoCloseable {
   private final BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
 
   StorageHarness(Path directory) throws IOException {
-    storage = FileLogStorage.open(directory, "cluster", 1, callbacks::add, SEGMENT_BYTES);
+    storage =
+        FileLogStorage.open(
+            directory, "cluster", 1, VersionRange.SUPPORTED, callbacks::add, SEGMENT_BYTES);
     recovery = storage.recover();
   }
 

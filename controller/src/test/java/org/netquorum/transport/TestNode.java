@@ -28,6 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.PeerChannel;
 
 /** A peer network on a loopback port. It rejects messages whose first byte is -1 as malformed. */
@@ -64,6 +65,7 @@ final class TestNode implements AutoCloseable {
         new PeerNetwork(
             clusterId,
             id,
+            VersionRange.SUPPORTED,
             switchScheduler,
             List.of(logScheduler),
             serverContext,

@@ -7,6 +7,7 @@ import org.netquorum.consensus.wire.ConfigurationRecord;
 import org.netquorum.consensus.wire.QuorumRecord;
 import org.netquorum.model.Member;
 import org.netquorum.model.QuorumSize;
+import org.netquorum.model.VersionRange;
 import org.netquorum.quorum.QuorumRules;
 import org.netquorum.quorum.VoterSet;
 
@@ -68,6 +69,11 @@ public record Configuration(
         .addAllRemovedMembers(
             MemberCodec.encodeMembers(
                 known.stream().filter(member -> !nextVoters.contains(member.id())).toList()));
+  }
+
+  /** Returns the cluster version, or 0 for an empty log. */
+  public int getClusterVersion() {
+    return index == 0 ? 0 : VersionRange.decodeVersion(stored.getClusterVersion());
   }
 
   public int getMemberCount() {

@@ -177,6 +177,10 @@ public final class Administration {
     return submit(request, fence, MembershipChanger.CATCH_UP_TIMEOUT_NANOS + TIMEOUT_NANOS);
   }
 
+  CompletableFuture<Void> finalizeUpgrade(int version, @Nullable WriteFence fence) {
+    return submit(AdminRequest.newBuilder().setFinalizedVersion(version), fence, TIMEOUT_NANOS);
+  }
+
   CompletableFuture<Void> acceptDisks(@Nullable WriteFence fence) {
     if (roles.getRole().getLeaderId() != 0) {
       return CompletableFuture.failedFuture(
@@ -233,7 +237,9 @@ public final class Administration {
       String object =
           call.request.hasDrain()
               ? "the drain of " + Member.formatId(replica.getLocalId())
-              : "a quorum or the membership";
+              : call.request.hasFinalizedVersion()
+                  ? "the cluster version"
+                  : "a quorum or the membership";
       call.future.completeExceptionally(call.fence.createRefusal(object));
     } else {
       Reason reason = Reason.forNumber(reply.getReason());
@@ -338,7 +344,7 @@ public final class Administration {
     if (term != replica.log().getCurrentTerm() || !(roles.getRole() instanceof LeaderRole leader)) {
       call.fail(Reason.NO_QUORUM, "the leader changed before it received the request");
     } else if (call.checkToken()) {
-      leader.administer(call);
+      leader.administer(call, peers);
     }
   }
 

@@ -127,6 +127,11 @@ public final class AdministrationFacade implements LogAdministration {
   }
 
   @Override
+  public CompletableFuture<Void> finalizeUpgrade(int version) {
+    return forwardCall(() -> target.finalizeUpgrade(version, fence));
+  }
+
+  @Override
   public CompletableFuture<Void> acceptDisks() {
     return forwardCall(() -> target.acceptDisks(fence));
   }

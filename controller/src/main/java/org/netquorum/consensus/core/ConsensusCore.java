@@ -31,8 +31,10 @@ import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.consensus.wire.MemberRecord;
 import org.netquorum.consensus.wire.PeerMessage;
+import org.netquorum.consensus.wire.VoteReply;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.PauseDetector;
 
 /**
@@ -150,6 +152,9 @@ final class ConsensusCore {
     if (!restored || stopReason != null || !peers.admitMessage(senderId, message)) {
       return;
     }
+    if (!acceptVersion(message)) {
+      return;
+    }
     switch (message.getBodyCase()) {
       case ANNOUNCEMENT -> receiveAnnouncement(senderId, message);
       case READ_REQUEST ->
@@ -171,6 +176,28 @@ final class ConsensusCore {
         || publishedView.status().term() != replica.log().getCurrentTerm()) {
       publishView();
     }
+  }
+
+  /**
+   * Prepares the storage for the entries or the snapshot of {@code message}. Returns false, and
+   * stops the process, if this release cannot run at the sender's cluster version.
+   */
+  private boolean acceptVersion(PeerMessage message) {
+    long term = replica.log().getCurrentTerm();
+    boolean isFromLeader = message.hasAppend() && message.getTerm() >= term;
+    VoteReply reply = message.getVoteReply();
+    if (!isFromLeader && !(reply.hasTail() && reply.getTail().getPrevious().getTerm() == term)) {
+      return true;
+    }
+    int version = VersionRange.decodeVersion(message.getOrigin().getClusterVersion());
+    VersionRange supported = replica.options().supportedVersions();
+    // A voter's log may end before a finalization.
+    if (version > supported.max() || (isFromLeader && version < supported.min())) {
+      stopProcess(supported.describeExclusion(Member.formatId(replica.getLocalId()), version));
+      return false;
+    }
+    replica.storedVersion().requireVersion(version, isFromLeader ? message.getTerm() : term);
+    return true;
   }
 
   private void receiveAnnouncement(int senderId, PeerMessage message) {
@@ -243,6 +270,12 @@ final class ConsensusCore {
           .recordCommit(
               log.getPosition(
                   Math.min(replica.commitTracker().getCommitIndex(), log.getDurableIndex())));
+      if (log.getCurrentTerm() > 0 && replica.hasCommittedInTerm()) {
+        replica
+            .storedVersion()
+            .revertTruncatedVersion(
+                replica.configurations().getNewest().getClusterVersion(), log.getCurrentTerm());
+      }
       roles.getRole().onTick(!tickSkipped);
       roles.getRouter().updateTarget();
       updateMembers();

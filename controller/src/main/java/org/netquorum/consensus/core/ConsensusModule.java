@@ -30,6 +30,7 @@ import org.netquorum.consensus.wire.DrainRecord;
 import org.netquorum.consensus.wire.LogPosition;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -161,6 +162,15 @@ public final class ConsensusModule implements ReplicatedLog {
   /** Returns the former members that this controller keeps telling of their removal. */
   public List<Member> getRemovedMembers() {
     return applier.getView().removedMembers();
+  }
+
+  /** Returns the applied cluster version, or 0 without state. Callable from any thread. */
+  public int getClusterVersion() {
+    return applier.getClusterVersion();
+  }
+
+  public VersionRange getSupportedVersions() {
+    return options.supportedVersions();
   }
 
   /** Returns the drained members, in ascending order. */

@@ -18,9 +18,11 @@ import org.netquorum.consensus.reconfiguration.DrainManager;
 import org.netquorum.consensus.reconfiguration.MembershipChanger;
 import org.netquorum.consensus.reconfiguration.OperatorWrites;
 import org.netquorum.consensus.reconfiguration.QuorumResizer;
+import org.netquorum.consensus.reconfiguration.UpgradeFinalizer;
 import org.netquorum.consensus.replica.BlockChannel;
 import org.netquorum.consensus.replica.CommitTracker;
 import org.netquorum.consensus.replica.Confirmation;
+import org.netquorum.consensus.replica.PeerRegistry;
 import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.replication.AckTable;
 import org.netquorum.consensus.replication.BlockQueue;
@@ -131,7 +133,7 @@ public final class LeaderRole implements Role {
     batchPacer.requestRun();
   }
 
-  public void administer(AdminCall call) {
+  public void administer(AdminCall call, PeerRegistry peers) {
     if (operatorWrites.isFenceStale(replica.configurations().getNewest(), call.request())) {
       call.fail(Reason.STALE_FENCE, "a later request precedes this one in the log");
     } else if (call.request().hasTransferTargetId()) {
@@ -140,11 +142,13 @@ public final class LeaderRole implements Role {
       call.fail(Reason.OVERLOADED, "a membership change is in progress");
     } else if (call.request().hasResize()) {
       resizer.start(call);
-    } else if (call.request().hasDrain()) {
+    } else if (call.request().hasDrain() || call.request().hasFinalizedVersion()) {
       if (transfer.isLogClosed()) {
         call.fail(Reason.OVERLOADED, "a leadership transfer is in progress");
-      } else {
+      } else if (call.request().hasDrain()) {
         drains.decideCall(call);
+      } else {
+        new UpgradeFinalizer(replica, peers, operatorWrites, this::appendEntry).decideCall(call);
       }
     } else if (drains.checkRemoval(call)) {
       resizer.cancelAll("a membership change superseded this resize");

@@ -24,6 +24,7 @@ public final class ClusterBootstrap {
       LogStorage storage,
       List<Member> members,
       String logSecret,
+      int clusterVersion,
       long index,
       List<StateMachine.Snapshot> states,
       Runnable onDurable) {
@@ -33,8 +34,12 @@ public final class ClusterBootstrap {
     }
     SnapshotHeader header =
         SnapshotHeader.newBuilder()
-            .setConfiguration(Configuration.createRecord(members).setLogSecret(logSecret))
+            .setConfiguration(
+                Configuration.createRecord(members)
+                    .setLogSecret(logSecret)
+                    .setClusterVersion(clusterVersion))
             .build();
+    storage.saveClusterVersion(clusterVersion);
     storage.saveVote(new Vote(1, 0, 0));
     storage.writeSnapshot(
         index,

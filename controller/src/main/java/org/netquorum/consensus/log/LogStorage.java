@@ -14,9 +14,10 @@ import org.netquorum.consensus.StateMachine;
  * <p>All methods are called on the consensus thread, and none blocks except {@link #recover}.
  * Callbacks run on the consensus thread, never inside the call. Mutations ({@link #saveVote},
  * {@link #append}, {@link #truncateFrom}, {@link #resetTo}, {@link #compactThrough}, {@link
- * #markRepaired}) take effect in call order. A crash may lose those that no completed {@link #sync}
- * covers, but must not leave an appended entry without the vote, truncation or reset that was
- * requested before it. A failed write or fsync stops the process, so no callback reports one.
+ * #markRepaired}, {@link #saveClusterVersion}) take effect in call order. A crash may lose those
+ * that no completed {@link #sync} covers, but must not leave an appended entry without the vote,
+ * truncation or reset that was requested before it. A failed write or fsync stops the process, so
+ * no callback reports one.
  *
  * <p>A founding member starts with the snapshot of {@code ClusterBootstrap}. A joining controller
  * starts empty.
@@ -53,6 +54,12 @@ public interface LogStorage {
   Recovery recover();
 
   void saveVote(Vote vote);
+
+  /** Returns the version that a release must support to open this storage. */
+  int getClusterVersion();
+
+  /** Changes {@link #getClusterVersion} at once, and makes it durable without a {@link #sync}. */
+  void saveClusterVersion(int version);
 
   /** Appends consecutive entries to the end of the log. The list is not modified afterwards. */
   void append(List<LogEntry> entries);

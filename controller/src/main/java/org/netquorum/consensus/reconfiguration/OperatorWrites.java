@@ -11,11 +11,13 @@ import org.netquorum.runtime.ConnectionOrder;
  * Records the last entry of an operator's request for each class and for the members. A request
  * whose fence precedes an entry that it could undo is refused. A membership change removes all
  * pins, so it conflicts with every class. The drain of a member conflicts only with its
- * cancellation. Each leadership has its own instance.
+ * cancellation, and a finalization only with another. Each leadership has its own instance.
  */
 public final class OperatorWrites {
   /** The keys of the classes are their ordinals. */
   private static final int MEMBERS_KEY = -1;
+
+  private static final int VERSION_KEY = -2;
 
   /** The key of a member's drain or cancellation is one of these values minus its id. */
   private static final int DRAIN_KEY_BASE = -1000;
@@ -50,6 +52,9 @@ public final class OperatorWrites {
     if (request.hasDrain()) {
       return writtenKey == getDrainKey(request, !isCancellation(request));
     }
+    if (request.hasFinalizedVersion()) {
+      return writtenKey == VERSION_KEY;
+    }
     int key = getKey(request);
     return writtenKey >= MEMBERS_KEY
         && (key == MEMBERS_KEY || writtenKey == MEMBERS_KEY || writtenKey == key);
@@ -67,6 +72,9 @@ public final class OperatorWrites {
   private static int getKey(AdminRequest request) {
     if (request.hasDrain()) {
       return getDrainKey(request, isCancellation(request));
+    }
+    if (request.hasFinalizedVersion()) {
+      return VERSION_KEY;
     }
     return request.hasResize() ? request.getResize().getStateClass() : MEMBERS_KEY;
   }

@@ -56,7 +56,7 @@ public final class KeyIndex implements EntryObserver {
     if (payload.hasConfiguration() && payload.getConfiguration().getMembershipIndex() == index) {
       recordKey(StrongClasses.getOrdinal(StateClass.OWNERSHIP), ReplicatedLog.MEMBERS_KEY, index);
     }
-    if (payload.hasRecoveryTimeMicros()) {
+    if (payload.hasRecoveryTimeMicros() || payload.hasVersionChange()) {
       Arrays.fill(allKeysIndex, index);
       Arrays.fill(anyCommandIndex, index);
     }

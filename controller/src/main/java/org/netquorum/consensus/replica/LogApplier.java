@@ -25,6 +25,7 @@ public final class LogApplier {
   private final List<PriorityQueue<Waiter>> waiters = new ArrayList<>();
   private volatile List<StateMachine> machines = List.of();
   private volatile @Nullable LogView view;
+  private volatile int clusterVersion;
   private long appliedIndex;
   private long appliedTerm;
   private long waiterCount;
@@ -44,6 +45,11 @@ public final class LogApplier {
   /** Callable from any thread. */
   List<StateMachine> getMachines() {
     return machines;
+  }
+
+  /** Callable from any thread. */
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   public long getAppliedIndex() {
@@ -91,13 +97,18 @@ public final class LogApplier {
       Command command = payload.getCommand();
       machines.get(command.getStateClass()).apply(appliedIndex, command.getBody());
     }
+    if (payload.hasVersionChange()) {
+      clusterVersion = payload.getVersionChange().getNewVersion();
+      notifyListeners(listener -> listener.onVersionChanged(payload.getVersionChange()));
+    }
     if (payload.hasRecoveryTimeMicros()) {
       machines.forEach(
           machine -> machine.skipLostIdentifiers(appliedIndex, payload.getRecoveryTimeMicros()));
     }
   }
 
-  void restoreSnapshot(SnapshotInfo snapshot, List<Runnable> restorers) {
+  void restoreSnapshot(SnapshotInfo snapshot, int version, List<Runnable> restorers) {
+    clusterVersion = version;
     appliedIndex = snapshot.index();
     appliedTerm = snapshot.term();
     restorers.forEach(Runnable::run);

@@ -300,6 +300,8 @@ public final class PeerRegistry {
     if (filter.isAdmitted(id)) {
       announcement
           .setLastEntry(replica.log().getLastPosition())
+          .setMinVersion(replica.options().supportedVersions().min())
+          .setMaxVersion(replica.options().supportedVersions().max())
           .setCaughtUp(replica.hasCaughtUp())
           .addAllForkedIds(listForkedIds())
           .addAllDuplicateIds(listDuplicateIds())

@@ -37,7 +37,8 @@ public record Replica(
     Confirmation confirmation,
     CommitTracker commitTracker,
     ReadLease lease,
-    BlockChannel blocks) {
+    BlockChannel blocks,
+    StoredVersion storedVersion) {
   public static Replica create(
       ConsensusOptions options,
       Scheduler scheduler,
@@ -70,7 +71,8 @@ public record Replica(
         confirmation,
         new CommitTracker(scheduler, state, log, confirmation, options.limits()),
         new ReadLease(options.localId(), incarnation, scheduler),
-        new BlockChannel(scheduler));
+        new BlockChannel(scheduler),
+        new StoredVersion(storage));
   }
 
   public int getLocalId() {
@@ -186,6 +188,7 @@ public record Replica(
         .setOrigin(
             Origin.newBuilder()
                 .setControllerId(getLocalId())
+                .setClusterVersion(configurations.getNewest().getClusterVersion())
                 .setStatus(confirmation.getStatus())
                 .setCommitted(log.getPosition(commitTracker.getCommitIndex())))
         .build()

@@ -41,8 +41,8 @@ public final class StateChannel implements Executor {
     execute(() -> applier.applyEntry(entry));
   }
 
-  public void deliverSnapshot(SnapshotInfo snapshot, List<Runnable> restorers) {
-    execute(() -> applier.restoreSnapshot(snapshot, restorers));
+  public void deliverSnapshot(SnapshotInfo snapshot, int clusterVersion, List<Runnable> restorers) {
+    execute(() -> applier.restoreSnapshot(snapshot, clusterVersion, restorers));
   }
 
   public void deliverView(LogView view) {

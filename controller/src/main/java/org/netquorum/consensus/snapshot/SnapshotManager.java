@@ -206,7 +206,8 @@ public final class SnapshotManager {
         replica.configurations().restore(snapshot.index(), header.getConfiguration());
         replica.incarnations().restore(snapshot.index(), header.getIncarnationsList());
         replica.commitTracker().resumeAfter(snapshot.index());
-        replica.state().deliverSnapshot(snapshot, content.restorers());
+        int clusterVersion = replica.configurations().getAt(snapshot.index()).getClusterVersion();
+        replica.state().deliverSnapshot(snapshot, clusterVersion, content.restorers());
         deliveredBytesAtSnapshot = replica.commitTracker().getDeliveredBytes();
         newest = snapshot;
         // At most one parsed snapshot waits for the state thread.

@@ -27,7 +27,8 @@ public enum EventKind {
   TOKEN_REVOKED,
   TENANT_ADDED,
   TENANT_CHANGED,
-  TENANT_REMOVED;
+  TENANT_REMOVED,
+  UPGRADE_FINALIZED;
 
   public static final List<EventKind> ALL = List.of(values());
 

@@ -3,7 +3,7 @@ package org.netquorum.reservation.event;
 import org.netquorum.reservation.wire.EventDetails;
 
 /**
- * A change of the inventory, a drain, a token or a tenant.
+ * A change of the inventory, a drain, a token, a tenant or the cluster version.
  *
  * @param name of the token or tenant; otherwise empty
  * @param link a directed link, or {@link EventHistory#NO_LINK}

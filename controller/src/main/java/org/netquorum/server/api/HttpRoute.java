@@ -95,6 +95,10 @@ record HttpRoute(
           create(
               HttpMethod.DELETE, "/v1/tenants/{name}", TenantServiceGrpc.getDeleteTenantMethod()),
           create(HttpMethod.GET, "/v1/tenants", TenantServiceGrpc.getListTenantsMethod()),
+          create(
+              HttpMethod.POST,
+              "/v1/finalize-upgrade",
+              ClusterServiceGrpc.getFinalizeUpgradeMethod()),
           create(HttpMethod.GET, "/v1/fence", CallServiceGrpc.getGetFenceMethod()),
           create(HttpMethod.GET, "/v1/status", ClusterServiceGrpc.getGetStatusMethod()));
 

@@ -7,8 +7,8 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.backup.Backup;
-import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.StateMachine;
+import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -23,14 +23,14 @@ public final class BackupExporter {
   private static final int CAPTURE_BYTES = 48 << 20;
 
   private final Scheduler stateThread;
-  private final ReplicatedLog log;
+  private final ConsensusModule log;
   private final ReservationReader reader;
   private final ReservationStateMachine reservations;
   private final OwnershipStateMachine owners;
 
   public BackupExporter(
       Scheduler stateThread,
-      ReplicatedLog log,
+      ConsensusModule log,
       ReservationReader reader,
       ReservationStateMachine reservations,
       OwnershipStateMachine owners) {
@@ -69,6 +69,7 @@ public final class BackupExporter {
           }
         });
     return new Backup(
+        log.getClusterVersion(),
         Math.max(
             log.getAppliedIndex() + reservations.getWatchPositionOffset(),
             reservations.getLastSequence()),

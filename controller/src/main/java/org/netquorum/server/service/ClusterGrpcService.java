@@ -15,6 +15,8 @@ import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
 import org.netquorum.api.ExportBackupRequest;
+import org.netquorum.api.FinalizeUpgradeRequest;
+import org.netquorum.api.FinalizeUpgradeResponse;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.model.Grant;
@@ -115,6 +117,19 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
                 .thenComposeAsync(
                     request.getCancel() ? lifecycle::cancelDrain : lifecycle::startDrain,
                     stateThread));
+  }
+
+  @Override
+  public void finalizeUpgrade(
+      FinalizeUpgradeRequest request, StreamObserver<FinalizeUpgradeResponse> observer) {
+    Replies.reply(
+        observer,
+        () -> {
+          Arguments.checkRange("version", request.getVersion(), 0, Integer.MAX_VALUE);
+          return CompletableFuture.completedFuture(CallFences.getCurrent())
+              .thenComposeAsync(
+                  fence -> lifecycle.finalizeUpgrade(fence, request.getVersion()), stateThread);
+        });
   }
 
   @Override

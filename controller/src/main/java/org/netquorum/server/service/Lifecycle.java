@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.DrainResponse;
+import org.netquorum.api.FinalizeUpgradeResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.AdministrationException;
 import org.netquorum.consensus.LogAdministration;
@@ -15,22 +16,27 @@ import org.netquorum.consensus.wire.DrainChange;
 import org.netquorum.consensus.wire.WorkingMembers;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipManager;
+import org.netquorum.runtime.PeerTransport;
 import org.netquorum.runtime.WriteFence;
 
 /**
- * Membership changes and drains. This controller finds the working members, and the leader decides.
- * State thread only.
+ * Membership changes, drains and upgrades. This controller finds the working members, and the
+ * leader decides. State thread only.
  */
 public final class Lifecycle {
   private final ConsensusModule log;
   private final LogAdministration administration;
+  private final PeerTransport peers;
   private final OwnershipManager ownership;
   private final MemberProbe probe;
 
-  public Lifecycle(ConsensusModule log, OwnershipManager ownership, MemberProbe probe) {
+  public Lifecycle(
+      ConsensusModule log, PeerTransport peers, OwnershipManager ownership, MemberProbe probe) {
     this.log = log;
     administration = log.getAdministration();
+    this.peers = peers;
     this.ownership = ownership;
     this.probe = probe;
   }
@@ -103,6 +109,12 @@ public final class Lifecycle {
   }
 
   private List<Member> computeMembersWith(Member added) {
+    VersionRange supported = peers.findSupportedVersions(added.id());
+    if (supported != null && !supported.contains(log.getClusterVersion())) {
+      throw new ApiException(
+          Reason.INVALID_ARGUMENT,
+          supported.describeExclusion(Member.formatId(added.id()), log.getClusterVersion()));
+    }
     List<Member> members = new ArrayList<>();
     for (Member member : log.getMembers()) {
       if (member.equals(added)) {
@@ -136,6 +148,23 @@ public final class Lifecycle {
 
   CompletableFuture<Void> acceptDisks(WriteFence fence) {
     return administration.withFence(fence).acceptDisks();
+  }
+
+  /** Completes once every later read of the events or export of a backup includes the version. */
+  CompletableFuture<FinalizeUpgradeResponse> finalizeUpgrade(WriteFence fence, int version) {
+    return confirmRefusal(
+            CompletableFuture.completedFuture(version)
+                .thenCompose(administration.withFence(fence)::finalizeUpgrade))
+        .thenCompose(_ -> {
+          var response =
+              FinalizeUpgradeResponse.newBuilder()
+                  .setClusterVersion(log.getClusterVersion())
+                  .build();
+          var visible = new CompletableFuture<FinalizeUpgradeResponse>();
+          log.runWhenVisible(
+              StateClass.RESERVATION, log.getAppliedIndex(), () -> visible.complete(response));
+          return visible;
+        });
   }
 
   /** An empty response says that the controller can be stopped. */

@@ -10,6 +10,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Grant;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.policy.HealthMonitor;
 import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.state.ReservationCounts;
@@ -105,6 +106,7 @@ public final class StatusReporter {
         ClusterStatus.newBuilder()
             .setClusterId(config.clusterId())
             .setController(Member.formatId(config.id()))
+            .setClusterVersion(log.getClusterVersion())
             .setServing(isServing)
             .setReady(isServing && descriptorProblem.isEmpty() && !health.isDegraded(config.id()))
             .setCaughtUp(hasCaughtUp())
@@ -125,6 +127,10 @@ public final class StatusReporter {
             .setPendingReservationCount(counts.unconfirmed())
             .setViewAgeMs(getViewAgeMillis(scan));
     for (Member member : quorum.listMembers()) {
+      VersionRange versions =
+          member.id() == config.id()
+              ? log.getSupportedVersions()
+              : peers.findSupportedVersions(member.id());
       status.addControllers(
           ControllerStatus.newBuilder()
               .setId(Member.formatId(member.id()))
@@ -134,6 +140,8 @@ public final class StatusReporter {
               .setConfirmed(logStatus.confirmedIds().contains(member.id()))
               .setDrained(log.getDrainedIds().contains(member.id()))
               .setDegradedReason(health.describeDegradation(member.id()))
+              .setMinVersion(versions == null ? 0 : versions.min())
+              .setMaxVersion(versions == null ? 0 : versions.max())
               .setOwnedSwitchCount(ownedCounts[member.id()])
               .setRoundTripMs(health.getRoundTripNanos(member.id()) / 1e6));
       addConfigurationProblem(status, member);

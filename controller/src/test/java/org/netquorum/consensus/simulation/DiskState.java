@@ -8,11 +8,13 @@ import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.Vote;
+import org.netquorum.model.VersionRange;
 
 /** The contents of one data directory. */
 public final class DiskState {
   LogStorage.Condition condition = LogStorage.Condition.EMPTY;
   Vote vote = Vote.NONE;
+  int clusterVersion = VersionRange.FIRST_VERSION;
   SnapshotInfo snapshot;
   ByteString snapshotContent = ByteString.EMPTY;
   long firstIndex = 1;
@@ -22,6 +24,7 @@ public final class DiskState {
     DiskState copy = new DiskState();
     copy.condition = condition;
     copy.vote = vote;
+    copy.clusterVersion = clusterVersion;
     copy.snapshot = snapshot;
     copy.snapshotContent = snapshotContent;
     copy.firstIndex = firstIndex;

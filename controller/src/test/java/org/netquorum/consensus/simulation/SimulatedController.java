@@ -17,6 +17,7 @@ import org.netquorum.consensus.wire.CommittedMembership;
 import org.netquorum.consensus.wire.RuntimeRecord;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.Member;
+import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.PeerChannel;
 
 /** One host of a controller, across its boots. */
@@ -59,6 +60,10 @@ public final class SimulatedController {
 
   public int getId() {
     return id;
+  }
+
+  int getStoredVersion() {
+    return disk.clusterVersion;
   }
 
   public ConsensusModule getLog() {
@@ -261,6 +266,7 @@ public final class SimulatedController {
         new SimulatedStorage(createStorageHost(), disk, cluster.getCopies()),
         members,
         cluster.getSettings().logSecret(),
+        VersionRange.FIRST_VERSION,
         1,
         cluster.getWorkload().createInitialStates(),
         thread::kill);

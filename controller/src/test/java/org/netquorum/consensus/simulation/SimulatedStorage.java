@@ -92,6 +92,16 @@ public final class SimulatedStorage implements LogStorage {
   }
 
   @Override
+  public int getClusterVersion() {
+    return written.clusterVersion;
+  }
+
+  @Override
+  public void saveClusterVersion(int version) {
+    write(state -> state.clusterVersion = version);
+  }
+
+  @Override
   public void markRepaired() {
     write(state -> state.condition = Condition.CLEAN);
   }

@@ -67,7 +67,8 @@ public final class Simulation {
                 commitNoticesOnly,
                 limits,
                 options.wallClock(),
-                options.revokedIds()));
+                options.revokedIds(),
+                options.supportedVersions()));
   }
 
   private long runPhases(List<FaultInjector.Fault> allowedFaults) {
