@@ -7,13 +7,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.Exclusions;
 import org.netquorum.api.FailureImpact;
 import org.netquorum.api.FailureScenario;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Match;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Tenant;
 import org.netquorum.api.TenantServiceGrpc;
 import org.netquorum.api.Topology;
@@ -30,9 +33,15 @@ class FailureImpactTest extends ThreeRouteFixture {
   }
 
   private void assertPrediction(Set<String> expectedMovedIds, Set<String> expectedDownIds) {
+    assertPrediction(FIRST_LINK_OF_X, expectedMovedIds, expectedDownIds);
+  }
+
+  private void assertPrediction(
+      int link, Set<String> expectedMovedIds, Set<String> expectedDownIds) {
+    int port = deployment.getSettings().topology().getLinks(link).getSourcePort();
     List<Reservation> before = listReservations();
     Map<String, String> oldPaths = readPaths();
-    FailureImpact impact = simulateFailure(FIRST_LINK);
+    FailureImpact impact = simulateFailure(FIRST_LINK.clone().setPort(port));
     assertEquals(before, listReservations());
     assertEquals(expectedMovedIds, Set.copyOf(impact.getMovedIdsList()));
     assertEquals(expectedDownIds, Set.copyOf(impact.getDownIdsList()));
@@ -40,7 +49,7 @@ class FailureImpactTest extends ThreeRouteFixture {
         List.of(expectedMovedIds.size(), expectedDownIds.size(), 0),
         List.of(impact.getMovedCount(), impact.getDownCount(), impact.getUncertainCount()));
 
-    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getDataPlane().setLinkCut(link, true);
     deployment.getEvents().runFor(5000);
     assertEquals(
         Map.of(false, expectedMovedIds, true, expectedDownIds),
@@ -70,6 +79,31 @@ class FailureImpactTest extends ThreeRouteFixture {
     reserve(createRequest("movable", 40, 6000).toBuilder().setPriority(7).build());
     reserve(createRequest("stuck", 50, 4000).toBuilder().setPriority(7).build());
     assertPrediction(Set.of("winner", "movable"), Set.of("filler", "stuck"));
+  }
+
+  @Test
+  void failedStandbyPathFreesItsOtherLinks() {
+    startCluster();
+    reserve(createProtected("protected", 100).build());
+    reserve(
+        createRequest("other", 100, 9000).toBuilder().setSource("y").setDestination("a").build());
+    assertPrediction(FIRST_LINK_OF_Y, Set.of("other"), Set.of());
+  }
+
+  @Test
+  void victimThatLosesOnlyItsStandbyPathStays() {
+    startCluster();
+    reserve(
+        createRequest("winner", 100, 6000).toBuilder()
+            .setPriority(1)
+            .setExclude(Exclusions.newBuilder().addSwitches("x"))
+            .build());
+    reserve(createProtected("victim", 950).setPriority(7).build());
+    assertPrediction(FIRST_LINK_OF_Y, Set.of("winner"), Set.of());
+  }
+
+  private static ReserveRequest.Builder createProtected(String id, long bandwidthMbps) {
+    return createRequest(id, bandwidthMbps, 6000).toBuilder().setProtection(Protection.STANDBY);
   }
 
   @Test

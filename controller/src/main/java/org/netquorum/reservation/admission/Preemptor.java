@@ -238,7 +238,7 @@ final class Preemptor {
         () -> (switchCount[0] += SearchBudget.SWITCHES_PER_CHECK) > DETOUR_SEARCH_SWITCH_COUNT;
     for (int slot : selector.listVictimSlots()) {
       ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
-      Route detour = findRemainingPath(victim, selector);
+      Route detour = selector.findRemainingPath(victim, searches.getPathSearch());
       if (detour == null && !isExhausted.getAsBoolean()) {
         detour = SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
       }
@@ -256,18 +256,6 @@ final class Preemptor {
       log.addKey(ReservationKeys.hashId(victim.id()));
       log.endDecision(DecisionCause.PREEMPTION, pending);
     }
-  }
-
-  /** Returns the path of a protected {@code victim} that the winner does not need, or null. */
-  private @Nullable Route findRemainingPath(ReservationRecord victim, VictimSelector selector) {
-    return selector
-        .listSparedPaths(victim)
-        .filter(path ->
-            path.equals(victim.getCurrentPath())
-                || searches.getPathSearch().areLinksUp(path.links()))
-        .map(path -> Routes.createRoute(path.links()))
-        .findFirst()
-        .orElse(null);
   }
 
   private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {

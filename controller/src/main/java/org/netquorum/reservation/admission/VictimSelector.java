@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
@@ -20,6 +21,8 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.Routes;
+import org.netquorum.reservation.wire.Route;
 
 /**
  * Selects the reservations that must leave the links of one path: the lowest priorities first, and
@@ -102,8 +105,18 @@ final class VictimSelector {
         || (victim.isBidirectional() && missingMbps.containsKey(link ^ 1));
   }
 
+  /** Returns the path of a protected {@code victim} that the winner does not need, or null. */
+  @Nullable Route findRemainingPath(ReservationRecord victim, PathSearch search) {
+    return listSparedPaths(victim)
+        .filter(
+            spared -> spared.equals(victim.getCurrentPath()) || search.areLinksUp(spared.links()))
+        .map(spared -> Routes.createRoute(spared.links()))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Returns the current paths of {@code victim} that have no short link, the primary one first. */
-  Stream<PathVersion> listSparedPaths(ReservationRecord victim) {
+  private Stream<PathVersion> listSparedPaths(ReservationRecord victim) {
     return victim.listCurrentPaths().stream()
         .filter(
             current -> Arrays.stream(current.links()).noneMatch(link -> isShortLink(victim, link)));

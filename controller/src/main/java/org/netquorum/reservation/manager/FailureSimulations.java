@@ -86,8 +86,9 @@ public final class FailureSimulations {
                 state,
                 start.budget(),
                 new LeaderPathSearch(failed, new ReservationCounters()),
+                failed.getStandbyPlanner()::planProtection,
                 isCancelled)
-            .simulateFailure(failedLinks.stream());
+            .simulateFailure(failedLinks);
     int failedSwitch =
         scenario.getPort() == 0 ? state.getInventory().findSwitch(scenario.getSwitch()) : -1;
     if (failedSwitch >= 0) {
