@@ -307,6 +307,48 @@ class TenantTest extends ThreeRouteFixture {
         request.toBuilder().setRequestId(8).build());
   }
 
+  @Test
+  void tenantInheritsNoOutcomeOrCancellationOfADeletedTenantOfItsName() {
+    ReserveRequest small = createRequest("r", 1, 9000).toBuilder().setRequestId(1).build();
+    ReleaseRequest release = ReleaseRequest.newBuilder().setId("r").setRequestId(2).build();
+    ReserveRequest.Builder large = createRequest("large", 20, 9000).toBuilder().setRequestId(3);
+    ReserveRequest.Builder cancelled = createRequest("c", 1, 9000).toBuilder().setRequestId(4);
+    putTenant(Tenant.newBuilder().setName("green").setMaxMbps(10));
+    useTenant("green");
+    reserve(small);
+    call(ReservationServiceGrpc.getReleaseMethod(), release);
+    assertReserveRefused(Reason.QUOTA_EXCEEDED, "max_mbps 10", large);
+    cancelReserve("c", 4);
+    // A change of the limits forgets nothing.
+    putTenant(Tenant.newBuilder().setName("green"));
+    useTenant("green");
+    assertReserveRefused(Reason.NOT_FOUND, "has since been released", small.toBuilder());
+    assertReserveRefused(Reason.QUOTA_EXCEEDED, "quota", large);
+    assertReserveRefused(Reason.NOT_FOUND, "has cancelled", cancelled);
+
+    deployment.setGrant(Grant.UNRESTRICTED);
+    call(
+        TenantServiceGrpc.getDeleteTenantMethod(),
+        DeleteTenantRequest.newBuilder().setName("green").build());
+    putTenant(Tenant.newBuilder().setName("green"));
+    cancelReserve("green:d", 5);
+    useTenant("green");
+    assertEquals(reserve(small), reserve(small));
+    call(ReservationServiceGrpc.getReleaseMethod(), release);
+    assertGetRefused("r");
+    reserve(large.build());
+    reserve(cancelled.build());
+    assertReserveRefused(Reason.NOT_FOUND, "has cancelled", cancelled.setId("d").setRequestId(5));
+  }
+
+  private void cancelReserve(String id, long requestId) {
+    assertCallRefused(
+        Reason.NOT_FOUND,
+        "no reservation",
+        ReservationServiceGrpc.getReleaseMethod(),
+        ReleaseRequest.newBuilder().setId(id).setCancelRequestId(requestId).build());
+  }
+
   private void useTenant(String tenant) {
     deployment.setGrant(new Grant(tenant, DemandOptions.DEFAULT_PRIORITY));
   }

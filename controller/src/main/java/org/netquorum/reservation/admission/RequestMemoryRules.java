@@ -22,6 +22,7 @@ final class RequestMemoryRules {
 
   private final DecisionLog log;
   private final RequestMemory memory;
+  private final TenantRules tenantRules;
   private final Scheduler scheduler;
   private final IntSupplier tokenCount;
 
@@ -33,6 +34,7 @@ final class RequestMemoryRules {
     this.scheduler = scheduler;
     this.tokenCount = tokenCount;
     memory = log.getState().getRequestMemory();
+    tenantRules = new TenantRules(log.getState());
     unloggedSinceNanos = scheduler.getMonotonicNanos();
     scheduleAdvance();
   }
@@ -66,10 +68,12 @@ final class RequestMemoryRules {
     if (request.getIsUnguarded()) {
       log.getWriter()
           .addMemoryEntry(
-              tokenId, ReservationKeys.qualifyKey(request.getRequestId(), idKey), outcome);
+              tokenId,
+              ReservationKeys.qualifyKey(tenantRules.computeOutcomeKey(request), idKey),
+              outcome);
     }
     if (request.getCancelRequestId() != 0 && outcome != Outcome.REVISION_MISMATCH) {
-      long key = ReservationKeys.hashCancellation(request.getId(), request.getCancelRequestId());
+      long key = tenantRules.computeCancellationKey(request);
       log.getWriter().addCancellation(key);
       log.getWriter().addMemoryEntry(tokenId, key, Outcome.CANCELLED);
     }

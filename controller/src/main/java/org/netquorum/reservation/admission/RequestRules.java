@@ -221,7 +221,7 @@ final class RequestRules {
 
   /** Returns the outcome that the request history dictates, or null. */
   private @Nullable Outcome findEarlierOutcome(Request request, long idKey) {
-    Outcome outcome = state.findOutcome(request.getRequestId(), idKey);
+    Outcome outcome = state.findOutcome(tenantRules.computeOutcomeKey(request), idKey);
     if (outcome != null) {
       return outcome;
     }
@@ -255,7 +255,7 @@ final class RequestRules {
                 ? writer.getSequence()
                 : request.getFirstAttemptSequence());
     long raisedSequence = Math.max(fenceSequence, firstSequence);
-    writer.addHistoryEntry(request.getRequestId(), idKey, raisedSequence, outcome);
+    writer.addHistoryEntry(tenantRules.computeOutcomeKey(request), idKey, raisedSequence, outcome);
     idFences.recordWrite(idKey, fenceSequence, raisedSequence, pending.getConnectionOrder());
     memoryRules.writeEntries(pending, request, idKey, outcome);
   }

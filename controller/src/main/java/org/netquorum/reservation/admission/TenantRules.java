@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.TenantIndex;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.StoredTenant;
@@ -14,6 +15,17 @@ import org.netquorum.reservation.wire.StoredTenant;
  * state includes all earlier decisions, so quotas are exact.
  */
 record TenantRules(ReplicaState state) {
+  /** Returns the key of the final outcome of {@code request} in the request history. */
+  long computeOutcomeKey(Request request) {
+    return state.getTenants().scopeKey(request.getTenant(), request.getRequestId());
+  }
+
+  /** Returns the key of the cancellation that the release {@code request} stores. */
+  long computeCancellationKey(Request request) {
+    long key = ReservationKeys.hashCancellation(request.getId(), request.getCancelRequestId());
+    return state.getTenants().scopeKey(request.getTenant(), key);
+  }
+
   /** Returns whether the id belongs to another tenant than the caller's, in use or not. */
   boolean isForeignId(Request request, long idKey) {
     return request.hasTenant()
@@ -24,7 +36,7 @@ record TenantRules(ReplicaState state) {
   /** The release of a reservation that is older than the tenant of its prefix transfers its id. */
   private boolean isRetryOfAppliedRelease(Request request, long idKey) {
     return request.getKind() == Request.Kind.RELEASE
-        && state.findOutcome(request.getRequestId(), idKey) == Outcome.APPLIED;
+        && state.findOutcome(computeOutcomeKey(request), idKey) == Outcome.APPLIED;
   }
 
   /** Returns the refusal of a new reservation, or null. */

@@ -319,7 +319,7 @@ final class Write implements ProposalTracker.Proposer {
   }
 
   private void refuseEndpoints(ApiException error) {
-    if (state.wasApplied(keys.historyKey(), keys.idKey())) {
+    if (state.wasApplied(keys.computeOutcomeKey(state.getState()), keys.idKey())) {
       // An earlier attempt took effect, and its reservation ended before the inventory changed.
       phase = Phase.DECIDED;
       reply.sendReleasedError();

@@ -67,14 +67,15 @@ final class WriteReply {
   void sendResult(@Nullable Demand demand, long proposalNanos) {
     long index = state.getLastIndex();
     // In a retry, the outcome is that of an earlier decision.
-    long outcomeSequence = state.getOutcomeSequence(keys.historyKey(), keys.idKey());
+    long outcomeKey = keys.computeOutcomeKey(state.getState());
+    long outcomeSequence = state.getOutcomeSequence(outcomeKey, keys.idKey());
     boolean isRelease = request.kind() == Request.Kind.RELEASE;
     ReservationRecord record =
         isRelease ? state.findReleasedRecord(outcomeSequence) : state.findRecord(request.id());
     boolean isReleased = record == null || record.createdRevision() > outcomeSequence;
     if (isRelease && record == null && state.mayHaveAbandonedRelease(outcomeSequence)) {
       sendView(ReservationView.createAbandonedRelease(request.id(), outcomeSequence), index);
-    } else if (!state.hasOutcomeWithId(keys.historyKey(), keys.idKey())
+    } else if (!state.hasOutcomeWithId(outcomeKey, keys.idKey())
         && (isReleased || !hasRequestedValues(record, demand))) {
       sendRefusal(index, WriteErrors.createAmbiguousOutcomeError(request));
     } else if (record == null || isReleased) {
@@ -117,7 +118,7 @@ final class WriteReply {
   void sendReleasedError() {
     sendRefusal(
         context.log().getAppliedIndex(),
-        state.hasOutcomeWithId(keys.historyKey(), keys.idKey())
+        state.hasOutcomeWithId(keys.computeOutcomeKey(state.getState()), keys.idKey())
             ? WriteErrors.createReleasedError(request)
             : WriteErrors.createAmbiguousOutcomeError(request));
   }

@@ -447,10 +447,20 @@ public final class ReplicaState {
     return history.getFenceSequence(idKey);
   }
 
+  /**
+   * Returns whether an operator, or the current tenant of {@code id}, has cancelled the reserve.
+   */
   public boolean isCancelled(String id, long callerRequestId) {
+    if (callerRequestId == 0) {
+      return false;
+    }
     long key = ReservationKeys.hashCancellation(id, callerRequestId);
-    return callerRequestId != 0
-        && (cancelledReserves.containsKey(key) || history.memory.findOutcome(key) != null);
+    long scopedKey = tenants.scopeKey(getTenantOfId(id), key);
+    return hasCancellation(key) || (scopedKey != key && hasCancellation(scopedKey));
+  }
+
+  private boolean hasCancellation(long key) {
+    return cancelledReserves.containsKey(key) || history.memory.findOutcome(key) != null;
   }
 
   public RequestMemory getRequestMemory() {

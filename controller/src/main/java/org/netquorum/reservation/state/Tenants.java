@@ -105,6 +105,17 @@ public final class Tenants {
     return entry == null ? Long.MAX_VALUE : entry.createdSequence();
   }
 
+  /**
+   * Returns the key under which the state remembers an outcome or a cancellation of a token of
+   * {@code tenant}. It differs from that of a deleted tenant of the same name. Only the state of
+   * the decision may compute it, since a lagging one can still hold that tenant.
+   */
+  public long scopeKey(String tenant, long key) {
+    return tenant.equals(Grant.DEFAULT_TENANT)
+        ? key
+        : ReservationKeys.hashValues(key, getEntry(tenant).createdSequence());
+  }
+
   /** Describes an end of {@code demand} that its tenant may not use, or returns null. */
   public @Nullable String findDeniedEndpoint(Inventory inventory, Demand demand) {
     Entry entry = getEntry(demand.options().tenant());
