@@ -11,10 +11,19 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.api.Match;
+import org.netquorum.api.Node;
 import org.netquorum.api.Protection;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.Tenant;
+import org.netquorum.api.Topology;
 import org.netquorum.cli.BrowserFixture;
+import org.netquorum.client.NetquorumClient;
+import org.netquorum.local.TestMembers;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 /** An operator follows a failure in the web page of a running cluster. */
 @Tag("cluster")
@@ -66,6 +75,52 @@ class ConsoleTest extends BrowserFixture {
       waitForMapLabels("node", "a", "b", "c", "d");
       String log = browser.manage().logs().get("browser").getAll().toString();
       assertFalse(log.contains("Uncaught") || log.contains("Content Security"), log);
+    }
+  }
+
+  @Test
+  void tenantSeesNoHealthThatItsStatusOmits(@TempDir Path directory) throws Exception {
+    try (SecuredCluster cluster =
+        new SecuredCluster(directory, TestMembers.createMembers(1, "east"))) {
+      cluster.startControllers(List.of("c1"));
+      cluster.waitUntilReady(List.of("c1"), cluster.operatorToken);
+      NetquorumClient operator = cluster.connect("c1", cluster.operatorToken);
+      operator.loadTopology(
+          Topology.newBuilder()
+              .addNodes(Node.newBuilder().setId("a").setDpid(1).setRegion("east"))
+              .build());
+      operator.putTenant(Tenant.newBuilder().setName("red").build());
+      operator.reserve(
+          createRequest("red:service")
+              .setDestination("a")
+              .setBidirectional(true)
+              .setMatch(Match.newBuilder().setInPort(10).setEgressPort(11))
+              .setWaitFor(ReservationState.COMMITTED)
+              .build());
+      String secret =
+          cluster
+              .runCommand(
+                  "c1",
+                  cluster.operatorToken,
+                  "token",
+                  "create",
+                  "red",
+                  "--role=reader",
+                  "--tenant=red")
+              .assertSuccess()
+              .strip();
+
+      browser.get(cluster.getUrl("c1").toString());
+      waitForText("token-form", "needs a token");
+      browser.findElement(By.id("token")).sendKeys(secret, Keys.ENTER);
+      waitForText("reservations", "service");
+      waitForText("identity", "seen from c1");
+      assertEquals("ready, problems unknown", getText("#readiness"));
+      assertFalse(getText("#identity").contains("term"));
+      assertEquals(0, countElements(".good, .controller, #totals *"));
+      String script =
+          "import('./api.js').then(api => api.fetchWithFaults('v1/reservations', new AbortController().signal)).then(([, areFaultsKnown]) => arguments[0](areFaultsKnown))";
+      assertEquals(false, browser.executeAsyncScript(script));
     }
   }
 }

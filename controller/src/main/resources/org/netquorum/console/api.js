@@ -40,9 +40,10 @@ export async function fetchJson(path, signal, timeoutMillis = REQUEST_TIMEOUT_MI
 
 // A reply omits the faults of stale switches, and unreachable switches if its controller is not
 // ready. The status section can be a poll interval older than the reply, so it cannot decide that.
+// The status of a named tenant has no view age.
 export async function fetchWithFaults(path, signal) {
   const [body, status] = await Promise.all([fetchJson(path, signal), fetchJson("v1/status", signal)]);
-  return [body, status.ready && status.view_age_ms < MAX_VIEW_AGE_MILLIS, status];
+  return [body, status.ready && !status.readiness_only && status.view_age_ms < MAX_VIEW_AGE_MILLIS, status];
 }
 
 // Returns null for NOT_FOUND.

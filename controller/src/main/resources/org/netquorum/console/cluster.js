@@ -10,9 +10,9 @@ const MAX_AGE_SAMPLES = 90;
 const ageSamples = [];
 let controllerCount = 1;
 
-export function setReadiness(text, good) {
+export function setReadiness(text, className) {
   if (getElement("readiness").textContent !== text) {
-    Object.assign(getElement("readiness"), { textContent: text, className: good ? "good" : "bad" });
+    Object.assign(getElement("readiness"), { textContent: text, className });
   }
 }
 
@@ -33,14 +33,26 @@ function createControllerRow(controller, leader) {
   createElement("span", {}, detail));
 }
 
+// The other fields of a named tenant's status have default values, which are not facts.
+function showReadinessOnly(status) {
+  setReadiness(status.ready ? "ready, problems unknown" : "not ready", status.ready ? "" : "bad");
+  getElement("identity").textContent = `cluster ${status.cluster_id}, seen from ${status.controller}`;
+  ["problems", "totals", "regions"].forEach((id) => getElement(id).replaceChildren());
+}
+
 export async function updateStatus(signal) {
   const status = await fetchJson("v1/status", signal);
+  getElement("controllers").hidden = status.readiness_only;
+  if (status.readiness_only) {
+    showReadinessOnly(status);
+    return;
+  }
   controllerCount = status.controllers.length;
   ageSamples.push([Date.now(), Number(status.view_age_ms)]);
   ageSamples.splice(0, ageSamples.length - MAX_AGE_SAMPLES);
   const problemCount = status.problems.length;
   setReadiness((status.ready ? "ready" : "not ready") + (problemCount > 0 ? `, ${formatCount(problemCount, "problem")}` : ""),
-    status.ready && problemCount === 0);
+    status.ready && problemCount === 0 ? "good" : "bad");
   getElement("identity").textContent =
     `cluster ${status.cluster_id}, seen from ${status.controller}, term ${status.term}`;
   getElement("problems").replaceChildren(...status.problems.map((text) => createElement("li", {}, text)));

@@ -30,7 +30,7 @@ function handleSubmit(formId, inputId, handler) {
   });
 }
 
-addSection("status", updateStatus, () => setReadiness("no status", false));
+addSection("status", updateStatus, () => setReadiness("no status", "bad"));
 Object.entries({
   map: updateMap, path: updatePath, failures: updateFailures, events: updateEvents, impact: updateImpact,
   quorums: updateQuorums, links: updateLinks, reservations: updateReservations,
