@@ -15,8 +15,8 @@ import org.jgrapht.Graph;
 import org.jgrapht.alg.connectivity.ConnectivityInspector;
 import org.jgrapht.alg.interfaces.ShortestPathAlgorithm.SingleSourcePaths;
 import org.jgrapht.alg.shortestpath.DijkstraShortestPath;
-import org.jgrapht.graph.DefaultWeightedEdge;
 import org.netquorum.history.NetworkIndex;
+import org.netquorum.history.NetworkIndex.LinkEdge;
 
 /** Draws Zipf-distributed endpoints, bandwidths, and delay bounds that some path satisfies. */
 final class DemandGenerator {
@@ -52,7 +52,7 @@ final class DemandGenerator {
       prioritiesByOffset.put(totalPriorityWeight, entry.getKey());
       totalPriorityWeight += entry.getValue();
     }
-    Graph<Integer, DefaultWeightedEdge> graph = network.createDelayGraph(_ -> true);
+    Graph<Integer, LinkEdge> graph = network.createDelayGraph(_ -> true);
     Set<Integer> component =
         Collections.max(
             new ConnectivityInspector<>(graph).connectedSets(), Comparator.comparingInt(Set::size));
@@ -64,7 +64,7 @@ final class DemandGenerator {
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
     for (int landmark :
         switchesByRank.subList(0, Math.min(LANDMARK_COUNT, switchesByRank.size()))) {
-      SingleSourcePaths<Integer, DefaultWeightedEdge> paths =
+      SingleSourcePaths<Integer, LinkEdge> paths =
           new DijkstraShortestPath<>(graph).getPaths(landmark);
       landmarkDelaysMicros.add(
           IntStream.range(0, network.getSwitchCount()).mapToDouble(paths::getWeight).toArray());

@@ -112,7 +112,7 @@ final class FinalStateCheck {
       paths.addEvidence(1);
       // The ingress stays on the standby path while the other one is damped.
       if (!followsPath(trace, value)
-          && !(outages.mayHaveSwitchedOver(value)
+          && !(outages.mayHaveSwitchedOver(value, entry.getEndUs())
               && followsPath(trace, NetworkIndex.selectStandby(value)))) {
         paths.addViolation(
             "%s is %s on %s, but its packet has outcome %s via %s",

@@ -201,7 +201,12 @@ final class ForwardingCheck {
   private void checkRuleTimes(Entry entry, Entry installed) {
     PacketTrace trace = entry.getPacketTrace();
     // A switchover and its return rewrite the ingress rule within one revision.
-    int firstHop = outages.mayHaveSwitchedOver(installed.getCall().getReply()) ? 1 : 0;
+    int firstHop =
+        trace.getRuleWrittenUsCount() > 0
+                && outages.mayHaveSwitchedOver(
+                    installed.getCall().getReply(), trace.getRuleWrittenUs(0))
+            ? 1
+            : 0;
     for (int hop = firstHop; hop < trace.getRuleWrittenUsCount(); hop++) {
       int switchIndex = trace.getSwitches(hop);
       if (outages.mayHaveRestarted(

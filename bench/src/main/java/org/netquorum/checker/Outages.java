@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.netquorum.history.History;
 import org.netquorum.history.NetworkIndex;
 import org.netquorum.history.wire.Entry;
@@ -43,11 +44,19 @@ final class Outages {
         || changesBySwitch.containsKey(network.getTarget(2 * link));
   }
 
-  /** Returns whether {@code value} has a standby path, and a cause to have used it. */
-  boolean mayHaveSwitchedOver(ReservationValue value) {
+  /** Returns whether {@code value} has a standby path, and its other path failed by that time. */
+  boolean mayHaveSwitchedOver(ReservationValue value, long untilMicros) {
     return value.getStandbyHopsCount() > 0
-        && Arrays.stream(network.getBookedDirections(value))
-            .anyMatch(direction -> hasChanges(direction / 2));
+        && Arrays.stream(network.getDirections(value))
+            .flatMap(direction -> IntStream.of(direction, direction ^ 1))
+            .anyMatch(direction ->
+                findPortVersion(
+                        direction,
+                        /* up= */ false,
+                        /* minVersion= */ 0,
+                        /* fromMicros= */ 0,
+                        untilMicros)
+                    != NO_VERSION);
   }
 
   /**

@@ -27,6 +27,21 @@ public final class NetworkIndex {
   /** The index of a switch or port that the topology lacks. */
   public static final int UNKNOWN = -1;
 
+  /** A link in {@link #createDelayGraph}. */
+  @SuppressWarnings("serial")
+  public static final class LinkEdge extends DefaultWeightedEdge {
+    private final int direction;
+
+    private LinkEdge(int direction) {
+      this.direction = direction;
+    }
+
+    /** Returns one of the two directions of the link. */
+    public int getDirection() {
+      return direction;
+    }
+  }
+
   private final Topology topology;
   private final Object2IntOpenHashMap<String> switchesById = new Object2IntOpenHashMap<>();
   private final Long2IntOpenHashMap directionsByPort = new Long2IntOpenHashMap();
@@ -174,15 +189,14 @@ public final class NetworkIndex {
   /**
    * Returns the switches, and the links that pass {@code includesLink}, weighted by delay in us.
    */
-  public Graph<Integer, DefaultWeightedEdge> createDelayGraph(IntPredicate includesLink) {
-    Graph<Integer, DefaultWeightedEdge> graph =
-        new WeightedPseudograph<>(DefaultWeightedEdge.class);
+  public Graph<Integer, LinkEdge> createDelayGraph(IntPredicate includesLink) {
+    Graph<Integer, LinkEdge> graph = new WeightedPseudograph<>(null, null);
     IntStream.range(0, getSwitchCount()).forEach(graph::addVertex);
     for (int direction = 0; direction < getDirectionCount(); direction += 2) {
       if (includesLink.test(direction / 2)) {
-        graph.setEdgeWeight(
-            graph.addEdge(getSource(direction), getTarget(direction)),
-            (double) getLink(direction).getDelayUs());
+        LinkEdge edge = new LinkEdge(direction);
+        graph.addEdge(getSource(direction), getTarget(direction), edge);
+        graph.setEdgeWeight(edge, (double) getLink(direction).getDelayUs());
       }
     }
     return graph;

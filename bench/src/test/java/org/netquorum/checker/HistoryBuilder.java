@@ -119,7 +119,11 @@ final class HistoryBuilder {
 
   /** Changes both ports of the link a - b. */
   HistoryBuilder addLinkChange(long time, boolean up) {
-    for (int direction = 0; direction < 2; direction++) {
+    return addLinkChange(time, /* link= */ 0, up);
+  }
+
+  HistoryBuilder addLinkChange(long time, int link, boolean up) {
+    for (int direction = 2 * link; direction < 2 * link + 2; direction++) {
       add(
           time,
           time,

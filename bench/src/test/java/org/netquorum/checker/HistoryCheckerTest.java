@@ -236,6 +236,30 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void noPathForAProtectedRequestIsAViolationIfTwoDisjointPathsMeetItsBound() {
+    Call.Builder refused = createCall(RESERVE, "r", 1).setProtected(true).setReason(NO_PATH);
+    Link.Builder link =
+        Link.newBuilder()
+            .setSource("a")
+            .setSourcePort(3)
+            .setTarget("c")
+            .setTargetPort(3)
+            .setDelayUs(20);
+    assertViolated(new HistoryBuilder(link.build()).addCall(1, 2, refused), "P2 justified NO_PATH");
+    assertValid(new HistoryBuilder(link.clone().setDelayUs(21).build()).addCall(1, 2, refused));
+
+    link.setDelayUs(10);
+    Link first = link.clone().setTarget("b").build();
+    Link second = link.clone().setSource("b").setSourcePort(4).build();
+    assertValid(new HistoryBuilder(first, second).addCall(1, 2, refused));
+
+    link.setDelayUs(5).addRiskGroups("duct");
+    Link parallel = link.clone().setSourcePort(4).setTargetPort(4).build();
+    assertValid(
+        new HistoryBuilder(link.build(), parallel).addCall(1, 2, refused.setMaxDelayUs(19)));
+  }
+
+  @Test
   void noCapacityWithoutAPathWithinTheBoundIsAViolation() {
     assertValid(new HistoryBuilder().addFailure(1, 2, RESERVE, "r", 101, Reason.NO_CAPACITY));
     assertViolated(
@@ -562,6 +586,15 @@ class HistoryCheckerTest {
         createProtected()
             .addLinkChange(40, false)
             .addTrace(100, PacketTrace.Outcome.FAILED_ELEMENT, 1, 50));
+    // Neither a later failure nor one of the standby path does.
+    for (HistoryBuilder history :
+        List.of(
+            createProtected().addLinkChange(60, false),
+            createProtected().addLinkChange(40, /* link= */ 2, false))) {
+      assertViolated(
+          history.addTrace(100, PacketTrace.Outcome.FAILED_ELEMENT, 1, 50),
+          "F3 no valid rule removed");
+    }
   }
 
   @Test
