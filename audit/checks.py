@@ -7,7 +7,7 @@ import itertools
 import linearizability
 import watches
 from harness.topology import get_direction, index_directions
-from paths import find_minimum_delay, list_path_directions, list_paths, sum_bookings
+from paths import find_minimum_delay, has_disjoint_paths, list_path_directions, list_paths, sum_bookings
 
 WRITES = ("reserve", "resize", "release")
 MAX_AGE_MS = 500
@@ -601,12 +601,7 @@ def check_no_path(events):
     directions = get_directions(events)
     # Without fault records, any link may have been down.
     for event in events if changes else []:
-        # A protected reserve needs two paths.
-        if (
-            event["op"] == "reserve"
-            and event["outcome"] == "NO_PATH"
-            and event["request"].get("protection") != "STANDBY"
-        ):
+        if event["op"] == "reserve" and event["outcome"] == "NO_PATH":
             # A failure excuses a refusal until the view has aged out and damping has ended.
             excluded = {
                 tuple(direction)
@@ -615,15 +610,12 @@ def check_no_path(events):
                 for direction in down["directions"]
             }
             request = event["request"]
-            yield (
-                find_minimum_delay(
-                    [link for key, link in directions.items() if key not in excluded],
-                    request["source"],
-                    request["destination"],
-                )
-                > request["max_delay_us"],
-                event,
-            )
+            links = [link for key, link in directions.items() if key not in excluded]
+            ends = request["source"], request["destination"]
+            if request.get("protection") == "STANDBY":
+                yield not has_disjoint_paths(links, *ends, request["max_delay_us"]), event
+            else:
+                yield find_minimum_delay(links, *ends) > request["max_delay_us"], event
 
 
 @register_check("API a listing has each permanent reservation once")

@@ -46,3 +46,25 @@ def find_minimum_delay(links, source, destination):
             for link in outgoing.get(switch, []):
                 heapq.heappush(queue, (delay_us + link["delay_us"], link["target"]))
     return float("inf")
+
+
+def generate_paths(links, source, destination, max_delay_us):
+    """Yields each loop-free list of directed links that meets `max_delay_us`. Only for small networks."""
+    if source == destination:
+        yield []
+        return
+    remaining = [link for link in links if source not in (link["source"], link["target"])]
+    for link in links:
+        if link["source"] == source and link["delay_us"] <= max_delay_us:
+            for rest in generate_paths(remaining, link["target"], destination, max_delay_us - link["delay_us"]):
+                yield [link, *rest]
+
+
+def has_disjoint_paths(links, source, destination, max_delay_us):
+    """Returns whether two paths that share no link or transit switch meet `max_delay_us`."""
+    for path in generate_paths(links, source, destination, max_delay_us):
+        transit_switches = {link["target"] for link in path[:-1]}
+        others = [link for link in links if link not in path and link["target"] not in transit_switches]
+        if find_minimum_delay(others, source, destination) <= max_delay_us:
+            return True
+    return False

@@ -72,6 +72,9 @@ def trace_path(cluster, recorder, reservation, field, *options):
         before = recorder.call_reservation("get", recorder.urls[0], reservation["id"])["reply"]
         output = cluster.run_command("trace", reservation["id"], "--json", *options, check=False).stdout
         after = recorder.call_reservation("get", recorder.urls[0], reservation["id"])["reply"]
+        # A move is make before break, so it excuses no other state.
+        states = {before.get("state"), after.get("state")} - {"INSTALLED", "COMMITTED"}
+        recorder.record_expectation("a traced reservation keeps a path", list(states), [], [before, after])
         return (
             (before, output)
             if before.get("state") == "INSTALLED" and before["revision"] == after.get("revision")

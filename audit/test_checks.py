@@ -273,6 +273,7 @@ CORRUPTIONS = [
     (checks.check_paths, "protected_reserve.reply.standby_delay_us", 9),
     (checks.check_standby_paths, "protected_reserve.reply.standby_path", RESERVATION["path"]),
     (checks.check_no_path, "refused.request.max_delay_us", 10),
+    (checks.check_no_path, "refused.request", {**REQUEST, "protection": "STANDBY"}),
     (checks.check_paging, "listing.reply.reservations", [RESERVATION] * 2),
     (checks.check_errors, "refused.status", 500),
     (checks.check_replies, "answered.outcome", "NO_REPLY"),
@@ -327,6 +328,12 @@ class ChecksTest(unittest.TestCase):
         for check, path, value in CORRUPTIONS:
             events = list(replace_value(create_history(), path.split("."), value).values())
             self.assertIn(False, [holds for holds, _ in check(events)], f"{check.__name__}: {path}")
+
+    def test_one_path_does_not_refute_no_path_of_a_protected_reserve(self):
+        history = create_history()
+        history["inventory"]["reply"]["links"][1]["delay_us"] = 11
+        history["refused"]["request"] = {**REQUEST, "protection": "STANDBY"}
+        self.assertEqual([holds for holds, _ in checks.check_no_path(list(history.values()))], [True])
 
     def test_linearizability_search_agrees_with_exhaustive_search(self):
         generator, verdicts = random.Random(1), set()

@@ -302,3 +302,26 @@ A trace now counts only if the reservation has one revision before and after it,
 
 It expected 2 owned switches after three were refused, and once got 5: a switch without a connection gets an interim owner after 3 s, so the assertion held only on a quick host.
 It now waits for those owners, and then expects 2 reconciled switches. The refusals themselves are still read from the log. Nobody else has reviewed this change.
+
+## Review of the last changes to the audit and two cluster tests
+
+A further independent model tester read them. Nobody else has checked the repairs below.
+
+| Test | Verdict |
+|---|---|
+| The audit's final bookings and watches, with `wait_until_empty` | As strict for what they assert, a lasting difference: the timeout is the same, a failed read is an error, and the last result is recorded. The dropped second comparison could catch only a difference that appears a moment after an agreement, which a return legitimately causes |
+| The audit's `trace_path` | Weaker: any change discarded the trace, so a reservation could be `DOWN` or absent for 60 s. Both reads must now show `INSTALLED` or `COMMITTED`. Discarding a trace during a move is justified, since a trace is no snapshot |
+| The audit's `REVISION_MISMATCH` check | Justified. An empty or unreadable history excuses nothing, and a repeated write has the cause `REQUEST`. A false refusal passes only if a conversion happens before the history is read |
+| `TopologyLongPollTest` | As strict: the setup waits for more, and no assertion or timeout changed. No case had asserted a poll during verification |
+| `SwitchCertificateTest` | As strict: the count of reconciled switches is exact and read later, and an owner never showed that a switch was admitted |
+
+The two excuses that the previous review left open are narrower now.
+
+| Check | Now | Still not checked |
+|---|---|---|
+| `RefusalCheck` | `NO_PATH` of a protected reserve is a violation if the shortest path has a disjoint partner within the bound | A pair that needs a longer first path |
+| The audit's `NO_PATH` check | It tries every first path | |
+| `ForwardingCheck`, `FinalStateCheck` | Only a failure of `path`, before the rule was written or traced, excuses a switchover | How long ago that failure was, since a return has no time limit while confirmations are missing |
+
+Run: `check` gave no false alarm in two runs on 90 switches with 60% protected reservations, failures of a link and a switch, and in one of them flapping links. They had 96 `NO_PATH` refusals, protected or not.
+The audit passed its scenario `fail_network` with 65 protected `NO_PATH` refusals and 8 traces; its other scenarios were not run.
