@@ -2,7 +2,7 @@ package org.netquorum.client;
 
 /**
  * A token bucket for the retries after {@code OVERLOADED}. It holds enough for a burst of calls. In
- * a lasting overload it runs empty, so that refusals reach the caller instead of multiplying the
+ * a sustained overload it is exhausted, so that refusals reach the caller instead of multiplying the
  * load (journal/overload.md). Thread-safe.
  */
 final class RetryBudget {

@@ -91,7 +91,7 @@ public final class PortGates {
   /**
    * Returns the link whose gate must close next to stop {@code path}, or {@link #AWAITS_REPORT} or
    * {@link #STOPPED}. That is its first link. A removed switch may never confirm a gate, so the
-   * next link stands in for it, until that switch returns and holds its own gate.
+   * next link substitutes for it, until that switch returns and holds its own gate.
    */
   public int findUnclosedLink(Inventory inventory, EncodedRecord record, int path) {
     long previousNumber = 0;

@@ -16,7 +16,7 @@ final class ReportTable {
   /** Three report intervals. */
   private static final long MAX_REPORT_AGE_NANOS = 1_500_000_000L;
 
-  /** Covers a controller that its peers hear but that cannot use the log. */
+  /** Covers a controller that its peers can reach but that cannot use the log. */
   private static final long UNREADY_TIMEOUT_NANOS = 5_000_000_000L;
 
   private static final long STABLE_AFTER_NANOS = 3_000_000_000L;

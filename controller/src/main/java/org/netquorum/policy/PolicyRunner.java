@@ -42,7 +42,7 @@ public final class PolicyRunner {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyRunner.class);
   private static final long TICK_NANOS = 100_000_000;
 
-  /** Reports arrive at this period, so only a failure or a return is worth an earlier run. */
+  /** Reports arrive at this period, so only a failure or a return justifies an earlier run. */
   private static final int TICKS_PER_RUN = 2;
 
   /**

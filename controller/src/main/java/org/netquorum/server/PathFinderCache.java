@@ -12,7 +12,7 @@ import org.netquorum.routing.RoutingIndex;
 
 /**
  * Provides the path finder of an inventory version, from the newest index. It builds a new index in
- * the background when that pays. Thread-safe.
+ * the background when that saves search time. Thread-safe.
  */
 final class PathFinderCache implements Function<Inventory, PathFinder>, ReservationTable.Listener {
   /** The versions of the state and of admission, each before and after a change. */

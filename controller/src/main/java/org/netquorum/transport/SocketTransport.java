@@ -44,7 +44,7 @@ public final class SocketTransport {
   }
 
   /**
-   * Lets the kernel probe {@code channel} while it is idle, so that no firewall forgets it, and
+   * Lets the kernel probe {@code channel} while it is idle, so that no firewall expires it, and
    * close it once the other host acknowledges nothing. Unlike a heartbeat, this needs neither
    * side's thread.
    */

@@ -14,7 +14,7 @@ final class SwitchConnector {
   /** As in Open vSwitch: an idle connection is probed after 5 s, and closed after 10 s. */
   private static final long IDLE_PROBE_NANOS = 5_000_000_000L;
 
-  /** A switch that hears from no controller probes after 1 s, and dials a fallback after 2 s. */
+  /** A switch that receives from no controller probes after 1 s, and dials a fallback after 2 s. */
   private static final long SILENCE_PROBE_NANOS = 1_000_000_000L;
 
   /** Open vSwitch's shortest backoff, to which docs/deployment.md sets {@code max_backoff}. */

@@ -6,7 +6,7 @@ import org.netquorum.consensus.wire.Ack;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerHealth;
 
-/** What the leader has sent to one follower and heard from it. */
+/** What the leader has sent to one follower and received from it. */
 public final class PeerProgress {
   private static final long UNREACHABLE_NANOS = 1000 * Timing.MILLISECOND;
   private static final long RESPONSE_TIMEOUT_NANOS = 100 * Timing.MILLISECOND;

@@ -68,7 +68,7 @@ final class InventoryRetryQueue {
 
   /**
    * Records the decision of a last chunk. One retry is awaited, whatever its outcome. After its
-   * first stale fence a caller may give up, so that wait is short, and never follows another.
+   * first stale fence a caller may stop retrying, so that wait is short, and never follows another.
    */
   void recordDecision(Writer writer, @Nullable InventoryRefusal refusal) {
     boolean isStale = refusal instanceof InventoryRefusal.Superseded;

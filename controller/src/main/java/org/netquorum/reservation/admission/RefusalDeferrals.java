@@ -30,7 +30,7 @@ import org.netquorum.runtime.Scheduler;
  * retryable error instead of the refusal.
  *
  * <p>A request waits only for releases that the first scan after its refusal finds. Later ones are
- * concurrent with it, and waiting for them too could last for ever.
+ * concurrent with it, and waiting for them too could last indefinitely.
  */
 final class RefusalDeferrals {
   private static final long RELEASE_TIMEOUT_NANOS = 1_000_000_000L;

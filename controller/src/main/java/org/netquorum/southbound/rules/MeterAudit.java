@@ -11,7 +11,7 @@ import org.netquorum.southbound.openflow.SwitchMessage;
  *
  * <p>Commands continue during the listing. The barrier replies of earlier commands precede its
  * reply and those of later ones follow it, so the known meters are those that it must list. A
- * switch that executes later commands first causes only a needless reconciliation.
+ * switch that executes later commands first causes only a redundant reconciliation.
  */
 public final class MeterAudit {
   private static final int PERIOD_TICKS = 500;

@@ -139,7 +139,7 @@ public final class RuleAudit {
 
   /**
    * Returns whether the reply has an unknown rule with our cookie, or is complete and lacks a rule.
-   * A switch that executes later commands before it lists its rules causes only a needless
+   * A switch that executes later commands before it lists its rules causes only a redundant
    * reconciliation.
    */
   public boolean findDifference(int xid, SwitchMessage.Rules part) {

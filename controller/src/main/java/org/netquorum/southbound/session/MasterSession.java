@@ -48,7 +48,7 @@ final class MasterSession {
   /** A further connection with the same dpid that is silent for this long is taken as half-open. */
   private static final long COMPARISON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The time for which a switch may be silent while it lists its tables, in commands' worth. */
+  /** A listing of the tables extends the timeouts of a switch as much as this many commands. */
   private static final int TABLE_READ_COMMAND_COUNT = 400;
 
   private enum State {

@@ -11,7 +11,7 @@ import org.netquorum.view.peer.ViewClock;
 /**
  * Fetches the feeds that the relays do not deliver, as in a partial partition: from their owner, or
  * else from any peer that has them. One request is outstanding at a time, so overload slows the
- * requests down, and a member that no peer hears is asked for rarely.
+ * requests down, and a member that no peer can reach is asked for rarely.
  */
 public final class FeedRepair {
   /** A feed is late once its watermark has this age and has stalled for {@link #STALL_TICKS}. */
@@ -78,7 +78,7 @@ public final class FeedRepair {
     if (repair.failureCount > 0 || !peers.isAlive(ownerId) || !peers.isAlive(repair.sourceId)) {
       repair.sourceId = findNextSource(repair.sourceId);
     }
-    // A reply has all feeds, so the members that nobody hears share their requests.
+    // A reply has all feeds, so the members that no peer can reach share their requests.
     for (Repair other : repairsByOwner.values()) {
       if (other.failureCount == MAX_FAST_ATTEMPTS && repair.failureCount == MAX_FAST_ATTEMPTS) {
         other.requestTick = clock.getTick();

@@ -177,7 +177,7 @@ public final class LoadReader {
     }
   }
 
-  /** If no replica can be expected to hear the owner, the nearest peers stand in. */
+  /** If no replica can be expected to reach the owner, the nearest peers are queried. */
   private List<Integer> selectReplicas(Feed feed, int attemptNumber) {
     int ownerId = Peers.getControllerId(feed.stream);
     List<Integer> replicaIds =
@@ -241,7 +241,7 @@ public final class LoadReader {
       return;
     }
     ReplyLabel label = createLabel(attempt);
-    // An unreachable switch has no load to report, and must not fail wider reads for ever.
+    // An unreachable switch has no load to report, and must not fail wider reads indefinitely.
     int toleratedCount =
         attempt.switches.length > 1 && !read.scope().singlePort()
             ? attempt.unreachableSwitches.cardinality()

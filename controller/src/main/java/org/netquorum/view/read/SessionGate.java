@@ -22,7 +22,7 @@ import org.netquorum.view.peer.ViewClock;
 public final class SessionGate {
   private static final int MAX_UNSATISFIED_TOKEN_COUNT = 4096;
 
-  /** By the hash of a token: when it first had to wait. A caller may give up and send it again. */
+  /** By the hash of a token: when it first had to wait. A caller may time out and send it again. */
   private final SequencedMap<HashCode, Long> firstWaitTicks = new LinkedHashMap<>();
 
   private final ViewClock clock;

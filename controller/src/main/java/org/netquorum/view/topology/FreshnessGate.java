@@ -37,7 +37,7 @@ public final class FreshnessGate {
   }
 
   /**
-   * Runs {@code action} when no switch is worth waiting for, or at the timeout, in a tick that has
+   * Runs {@code action} when no switch justifies a further wait, or at the timeout, in a tick that has
    * budget for the read.
    */
   public void runWhenRecent(ViewScope scope, Runnable action) {

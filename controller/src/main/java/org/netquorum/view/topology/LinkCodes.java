@@ -5,7 +5,7 @@ import java.util.List;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.view.feed.PortFlags;
 
-/** Numbers the distinct things that a reply can state about a link, with one byte each. */
+/** Numbers the distinct statuses that a reply can report for a link, with one byte each. */
 final class LinkCodes {
   static final byte REMOVED_CODE = 0;
 

@@ -167,10 +167,10 @@ class MutationTest {
           elect on accepted disks without a reachable member ~ core/CandidateRole \
           ~ || hasAwaitedPreVotes(preVote) ~ || true \
           ~ AcceptedDisksScenarioTest.intactMemberWinsTheElection ~ CommittedLogAgreement
-          never believe a removed controller ~ replica/MemberFilter \
+          never accept a removed controller ~ replica/MemberFilter \
           ~ acceptsRemoved || ~ false || \
           ~ RemovedMemberScenarioTest.laggingControllerFollowsAMemberThatWasAddedAgain ~ timed out
-          believe a revoked controller ~ replica/MemberFilter \
+          accept a revoked controller ~ replica/MemberFilter \
           ~ !replica.options().revokedIds().contains(id) ~ true \
           ~ RemovedMemberScenarioTest.revokedControllerCannotForgeAMembershipForAMemberThatMissedTheRemoval ~ forged membership
           keep leading with a hung disk ~ replication/StallDetector \
