@@ -2,8 +2,8 @@ package org.netquorum.client;
 
 /**
  * A token bucket for the retries after {@code OVERLOADED}. It holds enough for a burst of calls. In
- * a sustained overload it is exhausted, so that refusals reach the caller instead of multiplying the
- * load (journal/overload.md). Thread-safe.
+ * a sustained overload it is exhausted, so that refusals reach the caller instead of multiplying
+ * the load (journal/overload.md). Thread-safe.
  */
 final class RetryBudget {
   static final int MAX_RETRY_COUNT = 16_384;

@@ -13,7 +13,10 @@ import org.netquorum.consensus.wire.MemberSecret;
  * it is added again, which tells its claim of a newer membership from a forgery.
  */
 public final class MemberSecrets {
-  /** A controller whose secret is older than these accepts only the members in its own configuration. */
+  /**
+   * A controller whose secret is older than these accepts only the members in its own
+   * configuration.
+   */
   private static final int MAX_SECRET_COUNT = 256;
 
   private MemberSecrets() {}

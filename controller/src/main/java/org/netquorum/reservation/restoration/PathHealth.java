@@ -173,7 +173,7 @@ public final class PathHealth {
   }
 
   /** Returns whether the record is broken by evidence within the age bound. */
-  boolean isFreshlyBroken(ReservationRecord record) {
+  boolean isNewlyBroken(ReservationRecord record) {
     PathVersion path = record.getCurrentPath();
     return path != null
         && (findFailedLink(path, linkStates::getState) != RestorationAction.NO_LINK

@@ -482,7 +482,7 @@ public final class Restorer
     return switch (action.kind()) {
       case RESTORE -> {
         boolean isWaiting = plan.mayHavePath() && waits.recordFailedSearch(record, nowNanos);
-        if (isWaiting || !pathHealth.isFreshlyBroken(record)) {
+        if (isWaiting || !pathHealth.isNewlyBroken(record)) {
           yield null;
         }
         yield reason == DownReason.NONE ? DownReason.NO_PATH : reason;

@@ -24,13 +24,13 @@ import org.netquorum.southbound.openflow.RuleRelocation;
  *       match of each packet that it takes.
  * </ol>
  *
- * @param obstacles one sentence per rule whose behavior the move cannot preserve
+ * @param refusalReasons one sentence per rule whose behavior the move cannot preserve
  */
 public record MovePlan(
     List<FlowRule> copies,
     List<FlowRule> entryRules,
     List<FlowRule> originals,
-    List<String> obstacles) {
+    List<String> refusalReasons) {
   /** Bounds the time for which planning holds the switch thread. */
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
 
@@ -53,16 +53,17 @@ public record MovePlan(
         foreign.listHandoffTable().stream()
             .filter(rule -> rule.priority() >= minPriority && !replacements.contains(rule))
             .toList();
-    List<String> obstacles = new ArrayList<>();
+    List<String> refusalReasons = new ArrayList<>();
     if ((long) originals.size() * residents.size() > MAX_COMPARISON_COUNT) {
-      obstacles.add(
+      refusalReasons.add(
           "%d rules to move and %d in the handoff table need more than %d comparisons"
               .formatted(originals.size(), residents.size(), MAX_COMPARISON_COUNT));
     } else {
       for (FlowRule rule : originals) {
-        String obstacle = findRefusalReason(pipeline, rule, residents, isLinkPort);
-        if (obstacle != null) {
-          obstacles.add("the rule with " + ForeignRules.describeRule(rule) + " " + obstacle);
+        String refusalReason = findRefusalReason(pipeline, rule, residents, isLinkPort);
+        if (refusalReason != null) {
+          refusalReasons.add(
+              "the rule with " + ForeignRules.describeRule(rule) + " " + refusalReason);
         }
       }
     }
@@ -71,14 +72,15 @@ public record MovePlan(
           .filter(rule -> !pipeline.isOwnedTable(rule.table()))
           .filter(RuleRelocation::returnsToFirstTable)
           .map(ForeignRules::describeRule)
-          .forEach(rule -> obstacles.add("the rule with " + rule + " returns packets to table 0"));
+          .forEach(
+              rule -> refusalReasons.add("the rule with " + rule + " returns packets to table 0"));
     }
     replacements.removeAll(listed);
     return new MovePlan(
         replacements.stream().filter(rule -> rule.table() != 0).toList(),
         replacements.stream().filter(rule -> rule.table() == 0).toList(),
         originals,
-        obstacles);
+        refusalReasons);
   }
 
   private static @Nullable String findRefusalReason(

@@ -149,8 +149,8 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   }
 
   /**
-   * Returns the listed {@code rule} of a reservation with the current key. If its actions are those of
-   * an earlier release or of another dialect, they are replaced by the current ones.
+   * Returns the listed {@code rule} of a reservation with the current key. If its actions are those
+   * of an earlier release or of another dialect, they are replaced by the current ones.
    */
   public FlowRule convertRule(FlowRule rule) {
     if (rule.match().isEthernet()) {

@@ -30,7 +30,7 @@ import org.netquorum.southbound.rules.RuleTable;
 public final class RuleMove {
   private static final int BATCH_RULE_COUNT = 256;
   private static final int MAX_FOREIGN_RULE_COUNT = 100_000;
-  private static final int MAX_LISTED_OBSTACLE_COUNT = 5;
+  private static final int MAX_LISTED_REASON_COUNT = 5;
   private static final long STATIC_RULE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
@@ -97,15 +97,15 @@ public final class RuleMove {
   }
 
   private void executePlan(MovePlan plan) {
-    List<String> obstacles = plan.obstacles();
-    if (!obstacles.isEmpty()) {
-      int listedCount = Math.min(obstacles.size(), MAX_LISTED_OBSTACLE_COUNT);
+    List<String> refusalReasons = plan.refusalReasons();
+    if (!refusalReasons.isEmpty()) {
+      int listedCount = Math.min(refusalReasons.size(), MAX_LISTED_REASON_COUNT);
       fail(
           Reason.INVALID_ARGUMENT,
           "no rule was moved: "
-              + String.join("; ", obstacles.subList(0, listedCount))
-              + (obstacles.size() > listedCount
-                  ? "; and " + (obstacles.size() - listedCount) + " more"
+              + String.join("; ", refusalReasons.subList(0, listedCount))
+              + (refusalReasons.size() > listedCount
+                  ? "; and " + (refusalReasons.size() - listedCount) + " more"
                   : ""));
     } else if (isDryRun || plan.originals().isEmpty()) {
       audit.setListedRules(listedRules);

@@ -37,8 +37,8 @@ public final class FreshnessGate {
   }
 
   /**
-   * Runs {@code action} when no switch justifies a further wait, or at the timeout, in a tick that has
-   * budget for the read.
+   * Runs {@code action} when no switch justifies a further wait, or at the timeout, in a tick that
+   * has budget for the read.
    */
   public void runWhenRecent(ViewScope scope, Runnable action) {
     admitWaiter(new Waiter(scope, 0, clock.getTick(), action));

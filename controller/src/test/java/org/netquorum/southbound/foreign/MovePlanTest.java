@@ -35,9 +35,10 @@ class MovePlanTest {
   }
 
   private static void assertRefused(String expected, FlowRule... rules) {
-    List<String> obstacles = createPlan(PIPELINE, rules).obstacles();
+    List<String> refusalReasons = createPlan(PIPELINE, rules).refusalReasons();
     assertTrue(
-        obstacles.size() == 1 && obstacles.getFirst().contains(expected), obstacles::toString);
+        refusalReasons.size() == 1 && refusalReasons.getFirst().contains(expected),
+        refusalReasons::toString);
   }
 
   /** Returns the cookies of all rules that a switch may choose for {@code packet}. */
@@ -125,13 +126,14 @@ class MovePlanTest {
           };
       reconcile.run();
       MovePlan plan = createPlan(PIPELINE, rules.toArray(FlowRule[]::new));
-      assertEquals(List.of(), plan.obstacles());
+      assertEquals(List.of(), plan.refusalReasons());
       for (List<FlowRule> additions : List.of(plan.copies(), plan.entryRules())) {
         for (FlowRule rule : additions) {
           rules.add(rule);
           checkPackets.run();
           reconcile.run();
-          assertEquals(List.of(), createPlan(PIPELINE, rules.toArray(FlowRule[]::new)).obstacles());
+          assertEquals(
+              List.of(), createPlan(PIPELINE, rules.toArray(FlowRule[]::new)).refusalReasons());
         }
       }
       for (FlowRule rule : plan.originals()) {
@@ -158,7 +160,7 @@ class MovePlanTest {
       List<FlowRule> remaining = new ArrayList<>(plan.originals().subList(2000, 4000));
       remaining.addAll(plan.copies());
       MovePlan repetition = createPlan(PIPELINE, remaining.toArray(FlowRule[]::new));
-      assertEquals(List.of(), repetition.obstacles());
+      assertEquals(List.of(), repetition.refusalReasons());
       assertEquals(2000, repetition.originals().size());
     }
   }
@@ -189,9 +191,9 @@ class MovePlanTest {
       FlowRule returning = createRuleWithAction(format.formatted(0));
       assertRefused(
           "table 5, priority 1, cookie 0x0 returns packets to table 0", DEFAULT_RULE, returning);
-      assertEquals(List.of(), createPlan(PIPELINE, returning).obstacles());
+      assertEquals(List.of(), createPlan(PIPELINE, returning).refusalReasons());
       FlowRule continuing = createRuleWithAction(format.formatted(6));
-      assertEquals(List.of(), createPlan(PIPELINE, DEFAULT_RULE, continuing).obstacles());
+      assertEquals(List.of(), createPlan(PIPELINE, DEFAULT_RULE, continuing).refusalReasons());
     }
     assertRefused(
         "matches metadata",
@@ -209,10 +211,10 @@ class MovePlanTest {
     FlowRule rule = DEFAULT_RULE.withInstructions(List.of(new Instruction.GotoTable(1)));
     assertRefused("continues in table 1", rule);
     Pipeline openVSwitch = new Pipeline(Dialect.OPEN_VSWITCH, 100);
-    assertEquals(List.of(), createPlan(openVSwitch, rule).obstacles());
+    assertEquals(List.of(), createPlan(openVSwitch, rule).refusalReasons());
     for (int table : List.of(99, 100)) {
       FlowRule other = rule.withInstructions(List.of(new Instruction.GotoTable(table)));
-      assertFalse(createPlan(openVSwitch, other).obstacles().isEmpty());
+      assertFalse(createPlan(openVSwitch, other).refusalReasons().isEmpty());
     }
     FlowRule higher = rule.withInstructions(List.of(new Instruction.GotoTable(101)));
     assertEquals(
