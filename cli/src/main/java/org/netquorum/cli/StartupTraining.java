@@ -24,7 +24,9 @@ public final class StartupTraining {
       "--preload=4000 --rate=1000 --warm-up=0 --timeout=3 --rule-limit=2000 --skip-audit"
           + " --protected-share=0.1"
           + " --fail=500-1500=busiest-switch --fail=2000-3000=busiest-switch"
-          + " --phase=duration=4 --phase=duration=1,flaps=2000 --phase=duration=2,rate=3000";
+          + " --phase=duration=4 --phase=duration=1,flaps=2000 --phase=duration=2,rate=3000"
+          // These reads are unary calls, whose code is too rare in the default mix to be compiled.
+          + " --phase=duration=2,rate=2000,owner=100,links=50,topology=50";
 
   private StartupTraining() {}
 
