@@ -54,6 +54,7 @@ final class CallMultiplexer {
 
   private final LatestFence latestFence;
   private final Runnable onUnready;
+  private final WritePacer pacer = new WritePacer(System.nanoTime());
 
   private final Map<Long, PendingCall<?>> transmittedCalls = new HashMap<>();
   private final Set<PendingCall<?>> queuedCalls = new LinkedHashSet<>();
@@ -68,6 +69,7 @@ final class CallMultiplexer {
   private long lastCallId;
   private long acknowledgedCallId;
   private boolean flushScheduled;
+  private boolean isFlushTimerPending;
   private boolean isRetired;
 
   CallMultiplexer(
@@ -109,7 +111,9 @@ final class CallMultiplexer {
               timeoutNanos,
               TimeUnit.NANOSECONDS);
       queuedCalls.add(pending);
-      scheduleFlush();
+      // Another call in flight shows that the caller does not await each reply.
+      boolean isPaced = fences != null && !transmittedCalls.isEmpty();
+      scheduleFlushAfter(isPaced ? pacer.computeDelayNanos(System.nanoTime()) : 0);
     });
     return pending;
   }
@@ -130,6 +134,21 @@ final class CallMultiplexer {
       cancelledIds.add(pending.callId);
       scheduleFlush();
       pending.fail(status, new Metadata());
+    }
+  }
+
+  private void scheduleFlushAfter(long delayNanos) {
+    if (delayNanos == 0) {
+      scheduleFlush();
+    } else if (!isFlushTimerPending) {
+      isFlushTimerPending = true;
+      eventLoop.schedule(
+          () -> {
+            isFlushTimerPending = false;
+            scheduleFlush();
+          },
+          delayNanos,
+          TimeUnit.NANOSECONDS);
     }
   }
 
@@ -167,6 +186,8 @@ final class CallMultiplexer {
         && hasCurrentFence
         && stream.isReady()
         && queuedCalls.size() + cancelledIds.size() > 0) {
+      long nowNanos = System.nanoTime();
+      pacer.recordBatch(nowNanos);
       CallBatch.Builder batch = CallBatch.newBuilder();
       while (batch.getCallsCount() < MAX_BATCH_SIZE && !cancelledIds.isEmpty()) {
         batch.addCalls(Call.newBuilder().setCallId(cancelledIds.remove()).setCancel(true));
@@ -181,6 +202,7 @@ final class CallMultiplexer {
         }
         transmittedCalls.put(++lastCallId, pending);
         pending.callId = lastCallId;
+        pending.sentNanos = nowNanos;
         batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId).setFence(fence));
       }
       sendBatch(stream, batch.build());
@@ -251,9 +273,13 @@ final class CallMultiplexer {
         hasCurrentFence = true;
         scheduleFlush();
       }
+      long nowNanos = System.nanoTime();
       for (CallResult result : batch.getResultsList()) {
         PendingCall<?> pending = transmittedCalls.remove(result.getCallId());
         if (pending != null) {
+          if (pending.fences != null) {
+            pacer.recordLatency(nowNanos - pending.sentNanos);
+          }
           pending.complete(result);
         }
         acknowledgeCalls(result.getCallId());
@@ -286,6 +312,7 @@ final class CallMultiplexer {
     final @Nullable FenceEncoder fences;
     final Transmission.Listener<R> listener;
     @Nullable Future<?> timer;
+    long sentNanos;
 
     /** 0 until the call is transmitted. */
     volatile long callId;
