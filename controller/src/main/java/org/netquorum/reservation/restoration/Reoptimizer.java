@@ -41,6 +41,9 @@ final class Reoptimizer {
   /** 2,000 moves per second in the cluster, which is what one switch can take. */
   private static final int CLUSTER_MOVES_PER_CALL = 500;
 
+  /** These moves and their confirmations cause no more, so an excess is writes or restorations. */
+  private static final int BUSY_DECISIONS_PER_PERIOD = 2 * CLUSTER_MOVES_PER_CALL;
+
   private static final long DRAIN_SCAN_NANOS = 1_000_000_000L;
   private static final int DETOUR_SLOTS_PER_CALL = 4096;
 
@@ -73,6 +76,7 @@ final class Reoptimizer {
   private long drainScanNanos;
   private long seenInventoryRevision;
   private long seenChangeCount;
+  private long seenSequence;
   private FailureScanner.@Nullable Share seenShare;
 
   Reoptimizer(
@@ -92,6 +96,10 @@ final class Reoptimizer {
    * at most once per {@link #PERIOD_NANOS}.
    */
   void selectSlots(long nanos, FailureScanner.Share share, IntConsumer onSelected) {
+    long decisionCount = state.getLastSequence() - seenSequence;
+    boolean isLogBusy =
+        (double) decisionCount * PERIOD_NANOS > (double) BUSY_DECISIONS_PER_PERIOD * (nanos - nowNanos);
+    seenSequence += decisionCount;
     nowNanos = nanos;
     remainingMoveCount = Math.ceilDiv(CLUSTER_MOVES_PER_CALL, share.count());
     pollChanges(share);
@@ -109,6 +117,7 @@ final class Reoptimizer {
           nanos,
           share,
           state.getSlotLimit(),
+          isLogBusy,
           slot -> {
             EncodedRecord record = state.getState().viewRecord(slot);
             if (record != null && record.getPhase() == Phase.ACTIVE) {

@@ -15,6 +15,10 @@ final class ReturnSweep {
   private static final int CALL_COUNT = 120;
 
   private static final int MIN_SLOTS_PER_CALL = 64;
+
+  /** The factor by which a sweep slows down while other work keeps the log busy. */
+  private static final int BUSY_SLOWDOWN = 8;
+
   private static final int NO_SWEEP = -1;
 
   private boolean isRequested;
@@ -30,7 +34,7 @@ final class ReturnSweep {
   }
 
   void selectSlots(
-      long nowNanos, FailureScanner.Share share, int slotLimit, IntConsumer onSelected) {
+      long nowNanos, FailureScanner.Share share, int slotLimit, boolean isLogBusy, IntConsumer onSelected) {
     if (nextSlot == NO_SWEEP) {
       if (!isRequested || nowNanos - dueNanos < 0) {
         return;
@@ -39,6 +43,7 @@ final class ReturnSweep {
       nextSlot = 0;
     }
     int count = Math.max(MIN_SLOTS_PER_CALL, Math.ceilDiv(slotLimit, share.count() * CALL_COUNT));
+    count /= isLogBusy ? BUSY_SLOWDOWN : 1;
     int slot = share.findNextSlot(nextSlot);
     for (; slot < slotLimit && count > 0; slot += share.count(), count--) {
       onSelected.accept(slot);
