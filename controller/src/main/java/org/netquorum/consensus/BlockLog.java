@@ -87,4 +87,12 @@ public interface BlockLog {
    * undecided, since they can still be prioritized and shed. False without the leadership.
    */
   boolean isWritable();
+
+  /**
+   * Returns the time that the producer should leave between two blocks that are not full. It is 0
+   * unless the log is busy; each block then costs every replica a log entry.
+   */
+  default long getBlockIntervalNanos() {
+    return 0;
+  }
 }

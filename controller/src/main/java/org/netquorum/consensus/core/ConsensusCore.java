@@ -263,6 +263,7 @@ final class ConsensusCore {
       LocalLog log = replica.log();
       log.onTick();
       replica.blocks().onTick();
+      replica.updateBatchExtension();
       replica.confirmation().onTick();
       replica.commitTracker().updateConfirmation();
       replica

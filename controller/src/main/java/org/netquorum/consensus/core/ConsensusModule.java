@@ -20,6 +20,7 @@ import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.ProposalQueue;
 import org.netquorum.consensus.log.WireCodec;
 import org.netquorum.consensus.read.ReadCoverage;
+import org.netquorum.consensus.replica.BatchExtension;
 import org.netquorum.consensus.replica.BlockChannel;
 import org.netquorum.consensus.replica.LogApplier;
 import org.netquorum.consensus.replica.LogView;
@@ -50,6 +51,7 @@ public final class ConsensusModule implements ReplicatedLog {
   private final Mailbox stateMailbox;
   private final LogApplier applier = new LogApplier();
   private final BlockChannel blocks;
+  private final BatchExtension batchExtension;
   private final ConsensusCore core;
   private final LogAdministration administration;
   private final long incarnation;
@@ -81,6 +83,7 @@ public final class ConsensusModule implements ReplicatedLog {
     Replica replica =
         Replica.create(options, consensusThread, state, channel, health, storage, records, random);
     blocks = replica.blocks();
+    batchExtension = replica.batchExtension();
     incarnation = replica.confirmation().getIncarnation();
     core = new ConsensusCore(replica, storage);
     applier.updateView(core.getPublishedView());
@@ -96,9 +99,9 @@ public final class ConsensusModule implements ReplicatedLog {
     consensusMailbox.execute(() -> core.start(recovery));
   }
 
-  /** Returns the shortest time between two batches of the log, whatever the round trips. */
+  /** Returns the time between two batches of proposals for the leader. */
   public long getBatchIntervalNanos() {
-    return Timing.getMinBatchIntervalNanos(getMembers().size());
+    return Timing.getMinBatchIntervalNanos(getMembers().size()) + batchExtension.getInputNanos();
   }
 
   /** Returns the log for the thread {@code admissionThread}. Called once, before {@link #start}. */

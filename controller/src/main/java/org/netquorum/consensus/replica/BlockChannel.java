@@ -25,6 +25,7 @@ public final class BlockChannel implements BlockLog {
   private static final int BLOCK_COUNT_BITS = 40;
 
   private final Executor consensusThread;
+  private final BatchExtension batchExtension;
   private volatile Executor admissionThread = _ -> {};
   private Consumer<Block> blockReceiver = _ -> {};
   private volatile @Nullable Producer<?> producer;
@@ -39,7 +40,8 @@ public final class BlockChannel implements BlockLog {
   private long appendedBytes;
   private long creditBytes;
 
-  BlockChannel(Executor consensusThread) {
+  BlockChannel(Executor consensusThread, BatchExtension batchExtension) {
+    this.batchExtension = batchExtension;
     this.consensusThread = consensusThread;
   }
 
@@ -78,6 +80,11 @@ public final class BlockChannel implements BlockLog {
   @Override
   public boolean isWritable() {
     return startedSession > endedSession && appendedBytes < creditBytes;
+  }
+
+  @Override
+  public long getBlockIntervalNanos() {
+    return batchExtension.getInputNanos();
   }
 
   /** Consensus thread: begins a session, and returns the predecessor id of its first block. */

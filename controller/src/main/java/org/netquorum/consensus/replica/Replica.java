@@ -37,6 +37,7 @@ public record Replica(
     Confirmation confirmation,
     CommitTracker commitTracker,
     ReadLease lease,
+    BatchExtension batchExtension,
     BlockChannel blocks,
     StoredVersion storedVersion) {
   public static Replica create(
@@ -55,6 +56,7 @@ public record Replica(
     var confirmation =
         new Confirmation(options.localId(), incarnation, scheduler, storage, records, incarnations);
     var log = new LocalLog(storage, List.of(configurations, keys, confirmation, incarnations));
+    var batchExtension = new BatchExtension(scheduler.getNanos());
     return new Replica(
         options,
         scheduler,
@@ -71,7 +73,8 @@ public record Replica(
         confirmation,
         new CommitTracker(scheduler, state, log, confirmation, options.limits()),
         new ReadLease(options.localId(), incarnation, scheduler),
-        new BlockChannel(scheduler),
+        batchExtension,
+        new BlockChannel(scheduler, batchExtension),
         new StoredVersion(storage));
   }
 
@@ -85,13 +88,30 @@ public record Replica(
 
   /** Returns the minimum time between batches. */
   public long getBatchIntervalNanos() {
-    Configuration newest = configurations.getNewest();
+    return getBaseIntervalNanos(getMajorityRoundTripNanos()) + batchExtension.getNanos();
+  }
+
+  /** Called on each tick. */
+  public void updateBatchExtension() {
+    long roundTripNanos = getMajorityRoundTripNanos();
+    batchExtension.updateRate(
+        getNanos(),
+        commitTracker.getDeliveredBytes(),
+        getBaseIntervalNanos(roundTripNanos),
+        roundTripNanos);
+  }
+
+  private long getBaseIntervalNanos(long majorityRoundTripNanos) {
+    return Timing.getBatchIntervalNanos(
+        configurations.getNewest().getMemberCount(), majorityRoundTripNanos);
+  }
+
+  private long getMajorityRoundTripNanos() {
     // The largest negated value that a majority reaches is the round trip to the nearest majority.
-    long roundTripNanos =
-        -newest
-            .voters()
-            .getReachedValue(id -> -health.getRoundTripNanos(id), QuorumRules::getMajority);
-    return Timing.getBatchIntervalNanos(newest.getMemberCount(), roundTripNanos);
+    return -configurations
+        .getNewest()
+        .voters()
+        .getReachedValue(id -> -health.getRoundTripNanos(id), QuorumRules::getMajority);
   }
 
   public Configuration getDeliveredConfiguration() {

@@ -3,7 +3,6 @@ package org.netquorum.reservation.admission;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
@@ -11,11 +10,12 @@ import org.netquorum.model.DecisionCause;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.runtime.Pacer;
 import org.netquorum.runtime.Scheduler;
 
 /**
  * The decisions of one leadership. Each is applied to admission's state at once, and the decisions
- * of one batch of events are appended to the log as one block.
+ * of one batch of events, or of one {@link BlockLog#getBlockIntervalNanos}, form one block.
  */
 final class DecisionLog {
   /** A block ends with the decision that reaches this size, or this number of keys. */
@@ -27,7 +27,7 @@ final class DecisionLog {
   private static final long UNKNOWN_LOG_INDEX = 0;
 
   private final @Nullable BlockLog blockLog;
-  private final Executor scheduler;
+  private final Runnable requestAppend;
   private final InstantSource clock;
   private final ReplicaState state;
   private final long term;
@@ -46,7 +46,8 @@ final class DecisionLog {
       BlockLog.Leadership leadership,
       ReplicaState state) {
     this.blockLog = blockLog;
-    this.scheduler = scheduler;
+    requestAppend =
+        new Pacer(scheduler, blockLog::getBlockIntervalNanos, this::appendBlock)::requestRun;
     this.clock = clock;
     this.state = state;
     term = leadership.term();
@@ -59,7 +60,7 @@ final class DecisionLog {
   private DecisionLog(ReplicaState state) {
     this.state = state;
     blockLog = null;
-    scheduler = _ -> {};
+    requestAppend = () -> {};
     clock = InstantSource.fixed(Instant.EPOCH);
     term = 0;
     nextSequence = state.getLastSequence() + 1;
@@ -80,7 +81,7 @@ final class DecisionLog {
     if (!hasOpenBlock) {
       hasOpenBlock = true;
       writer.startBlock(nextSequence, Math.max(state.getTimeMillis(), clock.millis()));
-      scheduler.execute(this::appendBlock);
+      requestAppend.run();
     }
     return writer;
   }

@@ -98,7 +98,8 @@ final class Reoptimizer {
   void selectSlots(long nanos, FailureScanner.Share share, IntConsumer onSelected) {
     long decisionCount = state.getLastSequence() - seenSequence;
     boolean isLogBusy =
-        (double) decisionCount * PERIOD_NANOS > (double) BUSY_DECISIONS_PER_PERIOD * (nanos - nowNanos);
+        (double) decisionCount * PERIOD_NANOS
+            > (double) BUSY_DECISIONS_PER_PERIOD * (nanos - nowNanos);
     seenSequence += decisionCount;
     nowNanos = nanos;
     remainingMoveCount = Math.ceilDiv(CLUSTER_MOVES_PER_CALL, share.count());

@@ -34,7 +34,11 @@ final class ReturnSweep {
   }
 
   void selectSlots(
-      long nowNanos, FailureScanner.Share share, int slotLimit, boolean isLogBusy, IntConsumer onSelected) {
+      long nowNanos,
+      FailureScanner.Share share,
+      int slotLimit,
+      boolean isLogBusy,
+      IntConsumer onSelected) {
     if (nextSlot == NO_SWEEP) {
       if (!isRequested || nowNanos - dueNanos < 0) {
         return;
