@@ -8,7 +8,7 @@ import java.util.UUID;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
-import org.netquorum.model.IdentifierFloors;
+import org.netquorum.model.IdentifierLowerBounds;
 import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -49,10 +49,10 @@ public final class InitialState {
     backup.reservations().writeTo(reservations);
     return new InitialState(
         Math.max(backup.clusterVersion(), VersionRange.SUPPORTED.min()),
-        IdentifierFloors.computeIndexFloor(backup.index(), nowMicros),
+        IdentifierLowerBounds.computeIndexLowerBound(backup.index(), nowMicros),
         RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
         OwnershipStateMachine.createEmptySnapshot(
-            IdentifierFloors.computeEpochFloor(backup.maxEpoch(), nowMicros),
+            IdentifierLowerBounds.computeEpochLowerBound(backup.maxEpoch(), nowMicros),
             firstMeterId,
             backup.lowestMeterId()));
   }

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant the one tenant whose reservations the token reaches, or null for all
  * @param highestPriority the highest priority with which the token may take bandwidth
- * @param seesTokens whether the token may read the events of tokens
+ * @param canReadTokens whether the token may read the events of tokens
  */
-public record Grant(@Nullable String tenant, int highestPriority, boolean seesTokens) {
+public record Grant(@Nullable String tenant, int highestPriority, boolean canReadTokens) {
   /** The stored name of the tenant of all tokens and reservations that name none. */
   public static final String DEFAULT_TENANT = "";
 
@@ -24,12 +24,12 @@ public record Grant(@Nullable String tenant, int highestPriority, boolean seesTo
   public static final String ALL_TENANTS = "*";
 
   public static final Grant UNRESTRICTED =
-      new Grant(null, DemandOptions.HIGHEST_PRIORITY, /* seesTokens= */ true);
+      new Grant(null, DemandOptions.HIGHEST_PRIORITY, /* canReadTokens= */ true);
 
   private static final char ID_SEPARATOR = ':';
 
   public Grant(@Nullable String tenant, int highestPriority) {
-    this(tenant, highestPriority, /* seesTokens= */ false);
+    this(tenant, highestPriority, /* canReadTokens= */ false);
   }
 
   /** Returns the name that the API has for the stored name of a tenant. */
@@ -42,18 +42,18 @@ public record Grant(@Nullable String tenant, int highestPriority, boolean seesTo
   }
 
   /** Returns whether the token may read the topology, the load and the state of the cluster. */
-  public boolean seesNetwork() {
+  public boolean canReadNetwork() {
     return tenant == null || tenant.equals(DEFAULT_TENANT);
   }
 
   /** Returns the stored id of the {@code id} in a request. */
   public String qualifyId(String id) {
-    return seesNetwork() ? id : tenant + ID_SEPARATOR + id;
+    return canReadNetwork() ? id : tenant + ID_SEPARATOR + id;
   }
 
   /** Returns the id that a reply has for a reservation of an included tenant. */
   public String localizeId(String storedId) {
-    return seesNetwork() ? storedId : storedId.substring(storedId.indexOf(ID_SEPARATOR) + 1);
+    return canReadNetwork() ? storedId : storedId.substring(storedId.indexOf(ID_SEPARATOR) + 1);
   }
 
   /** Returns the part of {@code storedId} that names its tenant if one has that name. */

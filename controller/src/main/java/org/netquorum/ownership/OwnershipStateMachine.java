@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.netquorum.consensus.StateMachine;
-import org.netquorum.model.IdentifierFloors;
+import org.netquorum.model.IdentifierLowerBounds;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterIds;
 import org.netquorum.model.Owner;
@@ -131,7 +131,7 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
 
   @Override
   public void skipLostIdentifiers(long index, long timeMicros) {
-    epochLowerBound = IdentifierFloors.computeEpochFloor(getMaxEpoch(), timeMicros);
+    epochLowerBound = IdentifierLowerBounds.computeEpochLowerBound(getMaxEpoch(), timeMicros);
     int[] assigned =
         IntStream.range(0, owners.length())
             .filter(switchIndex -> getOwner(switchIndex).epoch() > 0)

@@ -54,7 +54,9 @@ public final class Arguments {
   /** Returns the stored id for the {@code id} in a request of a caller with {@code grant}. */
   public static String resolveId(Grant grant, String id) {
     checkName("id", id);
-    return grant.seesNetwork() ? id : checkName("id with its tenant's prefix", grant.qualifyId(id));
+    return grant.canReadNetwork()
+        ? id
+        : checkName("id with its tenant's prefix", grant.qualifyId(id));
   }
 
   /** Returns the stored form of the {@code name} of a tenant. */

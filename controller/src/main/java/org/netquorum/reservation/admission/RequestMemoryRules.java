@@ -40,7 +40,7 @@ final class RequestMemoryRules {
   }
 
   /** Returns whether the memory has room for all entries that {@code request} can add. */
-  boolean canRemember(PendingProposal pending, Request request) {
+  boolean canStoreOutcome(PendingProposal pending, Request request) {
     int addedCount =
         (request.getIsUnguarded() ? 1 : 0) + (request.getCancelRequestId() != 0 ? 1 : 0);
     if (addedCount == 0) {

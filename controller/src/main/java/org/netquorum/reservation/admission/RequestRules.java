@@ -271,7 +271,7 @@ final class RequestRules {
       Request request,
       @Nullable ReservationRecord record,
       boolean isSuperseded) {
-    if (!memoryRules.canRemember(pending, request)) {
+    if (!memoryRules.canStoreOutcome(pending, request)) {
       return Outcome.REQUEST_MEMORY_FULL;
     }
     if (state.isCancelled(request.getId(), request.getCallerRequestId())) {

@@ -88,7 +88,7 @@ final class VictimSelector {
     }
     // A later victim may cover the link of an earlier one too.
     victims.sort(Comparator.comparingInt(Candidate::rank).thenComparing(BY_BANDWIDTH));
-    victims.removeIf(this::trySpare);
+    victims.removeIf(this::tryExempt);
     return NO_LINK;
   }
 
@@ -107,7 +107,7 @@ final class VictimSelector {
 
   /** Returns the path of a protected {@code victim} that the winner does not need, or null. */
   @Nullable Route findRemainingPath(ReservationRecord victim, PathSearch search) {
-    return listSparedPaths(victim)
+    return listExemptPaths(victim)
         .filter(
             spared -> spared.equals(victim.getCurrentPath()) || search.areLinksUp(spared.links()))
         .map(spared -> Routes.createRoute(spared.links()))
@@ -116,7 +116,7 @@ final class VictimSelector {
   }
 
   /** Returns the current paths of {@code victim} that have no short link, the primary one first. */
-  private Stream<PathVersion> listSparedPaths(ReservationRecord victim) {
+  private Stream<PathVersion> listExemptPaths(ReservationRecord victim) {
     return victim.listCurrentPaths().stream()
         .filter(
             current -> Arrays.stream(current.links()).noneMatch(link -> isShortLink(victim, link)));
@@ -155,7 +155,7 @@ final class VictimSelector {
   private int computeRank(EncodedRecord record) {
     boolean keepsPath =
         record.isLegActive(LegRole.FORWARD_STANDBY)
-            && listSparedPaths(record.decode()).findAny().isPresent();
+            && listExemptPaths(record.decode()).findAny().isPresent();
     return 2 * record.getPriority() + (keepsPath ? 1 : 0);
   }
 
@@ -182,16 +182,16 @@ final class VictimSelector {
     return missingMbps.get(link) <= 0;
   }
 
-  private boolean trySpare(Candidate victim) {
-    boolean isSpared =
+  private boolean tryExempt(Candidate victim) {
+    boolean isExempt =
         victim
             .links()
             .intStream()
             .allMatch(link -> missingMbps.get(link) + victim.bandwidthMbps() <= 0);
-    if (isSpared) {
+    if (isExempt) {
       addMissing(victim, victim.bandwidthMbps());
     }
-    return isSpared;
+    return isExempt;
   }
 
   private void addMissing(Candidate victim, long mbps) {

@@ -18,7 +18,7 @@ final class TenantErrors {
   static ApiException createForeignIdError(WriteRequest request, ReplicaState state) {
     String tenant = Objects.requireNonNull(request.grant().tenant());
     String cause;
-    if (request.grant().seesNetwork()) {
+    if (request.grant().canReadNetwork()) {
       cause = "ids that start with \"%s:\" belong to that tenant, and this token does not";
     } else if (state.getTenants().findTenant(tenant) == null) {
       cause = "the tenant \"%s\" of this token does not exist; an operator must create it";

@@ -511,7 +511,7 @@ final class Write implements ProposalTracker.Proposer {
         .thenAccept(error ->
             reply.sendRefusal(
                 state.getLastIndex(),
-                request.grant().seesNetwork()
+                request.grant().canReadNetwork()
                     ? error
                     : TenantErrors.hideNetwork(error, request, analysis.needsStandby())));
   }

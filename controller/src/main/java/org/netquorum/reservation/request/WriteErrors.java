@@ -66,7 +66,7 @@ final class WriteErrors {
       case LABELS_EXHAUSTED ->
           new ApiException(Reason.NO_CAPACITY, "a link or switch has no free MPLS label for " + id);
       case STATE_FULL ->
-          request.grant().seesNetwork()
+          request.grant().canReadNetwork()
               ? context.stateLimit().createReserveRefusal()
               : new ApiException(Reason.NO_CAPACITY, "the controllers have no memory for " + id);
       case REVISION_MISMATCH -> {

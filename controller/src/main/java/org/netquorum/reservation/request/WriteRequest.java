@@ -138,7 +138,7 @@ public record WriteRequest(
     // A stored id can pass from the default tenant to a named one, whose requests must differ.
     long key =
         hashBody(
-            grant.seesNetwork()
+            grant.canReadNetwork()
                 ? requestId
                 : ReservationKeys.hashValues(
                     requestId, ReservationKeys.hashId(Grant.getIdPrefix(id))));

@@ -1,18 +1,11 @@
 package org.netquorum.reservation.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,9 +15,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
@@ -32,21 +23,15 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.Grant;
-import org.netquorum.model.IdentifierFloors;
+import org.netquorum.model.IdentifierLowerBounds;
 import org.netquorum.model.PortGates;
-import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.TrafficMatch;
-import org.netquorum.reservation.event.EventCapture;
 import org.netquorum.reservation.event.EventHistory;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
-import org.netquorum.reservation.wire.SnapshotHeader;
-import org.netquorum.reservation.wire.StoredHistory;
-import org.netquorum.reservation.wire.StoredRecord;
-import org.netquorum.reservation.wire.StoredSharedRules;
 
 /**
  * The state of the reservation class: everything that its snapshot contains. Only decisions change
@@ -69,7 +54,7 @@ public final class ReplicaState {
   /** Other threads read it. Release stores avoid a memory fence per decision. */
   private final AtomicLong lastSequence = new AtomicLong();
 
-  private long watchPositionOffset;
+  long watchPositionOffset;
   long timeMillis;
   volatile PortGates gates = PortGates.NONE;
   volatile Tenants tenants = Tenants.INITIAL;
@@ -213,7 +198,7 @@ public final class ReplicaState {
   /** See {@link StateMachine#skipLostIdentifiers}. */
   public void skipLostIdentifiers(long logIndex, long timeMicros) {
     long floor =
-        IdentifierFloors.computeIndexFloor(
+        IdentifierLowerBounds.computeIndexLowerBound(
             Math.max(getLastSequence(), logIndex + watchPositionOffset), timeMicros);
     lastSequence.setRelease(floor);
     watchPositionOffset = floor - logIndex;
@@ -555,117 +540,16 @@ public final class ReplicaState {
     }
   }
 
-  StateMachine.Snapshot captureSnapshot() {
-    Inventory inventory = store.getBookings().getInventory();
-    Stream<ReservationRecord> copy = store.copyRecords();
-    Iterator<ReservationRecord> records = copy.iterator();
-    int recordCount = store.getRecordCount();
-    int[] linkCursors = store.linkLabels.copyCursors();
-    int[] bindingCursors = store.bindingLabels.copyCursors();
-    Supplier<StoredHistory> capturedHistory = history.capture();
-    Supplier<StoredSharedRules> sharedRules =
-        store.sharedRules.captureRules(inventory.getSwitchCount());
-    long[] cancelledKeys = cancelledReserves.copyKeys();
-    SnapshotHeader.Builder header =
-        SnapshotHeader.newBuilder()
-            .addAllUploads(uploads.capture())
-            .addAllLearnedLimits(getBookings().getTables().listLearnedLimits())
-            .setInventoryFences(inventoryFences.capture())
-            .setLastSequence(getLastSequence())
-            .setInitialLinkLabelCursor(store.linkLabels.getInitialCursor())
-            .setInitialBindingLabelCursor(store.bindingLabels.getInitialCursor())
-            .setNoticesClosed(areNoticesClosed)
-            .setTimeMillis(timeMillis)
-            .addAllTenants(tenants.listStoredTenants())
-            .setWatchPositionOffset(watchPositionOffset);
-    abandonedReleases.writeHeader(header);
-    if (!gates.isEmpty()) {
-      header.setGates(GateCodec.encodeGates(gates.listGates()));
-    }
-    EventCapture capturedEvents = events.captureEvents();
-    if (capturedEvents.getLastNumber() > 0) {
-      header.setEvents(capturedEvents.getHeader());
-    }
-    ExcludedLabels lostLabels = new ExcludedLabels();
-    lostLabels.copyFrom(store.lostLabels);
-    return new StateMachine.Snapshot() {
-      @Override
-      public void writeTo(OutputStream output) throws IOException {
-        header
-            .setInventoryRevision(inventory.getRevision())
-            .setInventoryIndexOffset(inventory.getRevision() - inventory.getLogIndex())
-            .setInventory(InventoryChanges.computeChange(Inventory.EMPTY, inventory))
-            .addAllLinkLabelCursors(IntList.of(linkCursors))
-            .addAllBindingLabelCursors(IntList.of(bindingCursors))
-            .setHistory(capturedHistory.get())
-            .addAllCancelledReserves(LongList.of(cancelledKeys))
-            .setSharedRules(sharedRules.get())
-            .setRecordCount(recordCount);
-        lostLabels.writeHeader(header);
-        CodedOutputStream coded = CodedOutputStream.newInstance(output, 1 << 16);
-        coded.writeMessageNoTag(header.build());
-        while (records.hasNext()) {
-          coded.writeMessageNoTag(WireValues.encodeRecord(records.next()));
-        }
-        capturedEvents.writePages(coded);
-        coded.flush();
-      }
+  void setLastSequence(long sequence) {
+    lastSequence.setRelease(sequence);
+  }
 
-      @Override
-      public void close() {
-        copy.close();
-        capturedEvents.close();
-      }
-    };
+  StateMachine.Snapshot captureSnapshot() {
+    return ReplicaSnapshots.captureSnapshot(this);
   }
 
   /** Fills this state, which must be new. */
   void readSnapshot(InputStream input) throws IOException {
-    CodedInputStream coded = CodedInputStream.newInstance(input, 1 << 16);
-    ExtensionRegistryLite extensions = ExtensionRegistryLite.getEmptyRegistry();
-    SnapshotHeader header = coded.readMessage(SnapshotHeader.parser(), extensions);
-    store.setBookings(
-        new LinkBookings(
-            InventoryChanges.applyChange(
-                Inventory.EMPTY,
-                header.getInventory(),
-                header.getInventoryRevision(),
-                header.getInventoryRevision() - header.getInventoryIndexOffset()),
-            null,
-            getBookings().linkLabelCount));
-    store.linkLabels.loadCursors(
-        WireValues.toArray(header.getLinkLabelCursorsCount(), header::getLinkLabelCursors));
-    store.bindingLabels.loadCursors(
-        WireValues.toArray(header.getBindingLabelCursorsCount(), header::getBindingLabelCursors));
-    store.linkLabels.setInitialCursor(header.getInitialLinkLabelCursor());
-    store.bindingLabels.setInitialCursor(header.getInitialBindingLabelCursor());
-    store.lostLabels.readHeader(header);
-    header.getLearnedLimitsList().forEach(getBookings().getTables()::setLearnedLimit);
-    store.sharedRules.loadRules(getBookings().getTables(), header.getSharedRules());
-    history.load(header.getHistory());
-    areNoticesClosed = header.getNoticesClosed();
-    timeMillis = header.getTimeMillis();
-    tenants = tenants.withChanges(header.getTenantsList(), List.of(), /* sequence= */ 0);
-    gates = gates.withGates(getInventory(), GateCodec.decodeGates(header.getGates()));
-    abandonedReleases = AbandonedReleases.readHeader(header, getInventory());
-    watchPositionOffset = header.getWatchPositionOffset();
-    cancelledReserves.loadKeys(header.getCancelledReservesList());
-    uploads.load(header.getUploadsList());
-    inventoryFences.load(header.getInventoryFences());
-    // A snapshot of release 0.1.0 has no last_sequence, and gets the highest one that it contains.
-    long maxSequence =
-        Math.max(
-            header.getLastSequence(),
-            Math.max(header.getInventoryRevision(), history.getLastSequence()));
-    RecordBuffer record = new RecordBuffer();
-    RecordLoader loader = new RecordLoader(store);
-    for (int count = header.getRecordCount(); count > 0; count--) {
-      StoredRecord stored = coded.readMessage(StoredRecord.parser(), extensions);
-      loader.addRecord(record.encode(WireValues.decodeRecord(stored)));
-      maxSequence = Math.max(maxSequence, stored.getRevision());
-    }
-    events.readPages(header.getEvents(), coded);
-    loader.finishLoading();
-    lastSequence.setRelease(maxSequence);
+    ReplicaSnapshots.readSnapshot(this, input);
   }
 }

@@ -98,7 +98,7 @@ public final class Tenants {
    * belong to a deleted tenant of that name.
    */
   public long getMinRevision(Grant grant) {
-    if (grant.seesNetwork()) {
+    if (grant.canReadNetwork()) {
       return 0;
     }
     Entry entry = entriesByName.get(Objects.requireNonNull(grant.tenant()));

@@ -234,7 +234,7 @@ final class Authorizer implements ServerInterceptor {
           requireRole(
               getRequiredRole(method),
               !METHODS_WITHOUT_QUORUM.contains(method.getFullMethodName()));
-      if (!grant.seesNetwork() && !TENANT_METHODS.contains(method.getFullMethodName())) {
+      if (!grant.canReadNetwork() && !TENANT_METHODS.contains(method.getFullMethodName())) {
         throw createTenantError(grant);
       }
       return grant;
@@ -242,7 +242,7 @@ final class Authorizer implements ServerInterceptor {
 
     void authorizeMetrics() {
       Grant grant = requireRole(Role.READER, /* needsQuorum= */ false);
-      if (!grant.seesNetwork()) {
+      if (!grant.canReadNetwork()) {
         throw createTenantError(grant);
       }
     }

@@ -58,7 +58,7 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
         () ->
             CompletableFuture.supplyAsync(status::summarizeView, scanPool)
                 .thenApplyAsync(summary -> status.getStatus(summary, grant), stateThread)
-                .thenApply(full -> grant.seesNetwork() ? full : extractReadiness(full)));
+                .thenApply(full -> grant.canReadNetwork() ? full : extractReadiness(full)));
   }
 
   /** Returns only what a client needs to choose a controller. */

@@ -26,10 +26,10 @@ final class EventFilterParser {
     if (tenant != null) {
       filter.omitOtherTenants(tenant).requireKind(kind -> !kind.isOfTenant());
     }
-    if (!grant.seesTokens()) {
+    if (!grant.canReadTokens()) {
       filter.requireKind(kind -> !kind.isOfToken());
     }
-    return grant.seesNetwork() ? filter : filter.requireKind(EventKind::isOfReservation);
+    return grant.canReadNetwork() ? filter : filter.requireKind(EventKind::isOfReservation);
   }
 
   /** Leaves {@code switch} and {@code port} to {@link #parseElement}. */

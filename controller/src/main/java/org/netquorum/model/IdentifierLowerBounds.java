@@ -6,18 +6,18 @@ package org.netquorum.model;
  * issues an identifier per microsecond. A margin would put a floor ahead of later clocks, so it
  * applies only if the clock is evidently wrong.
  */
-public final class IdentifierFloors {
+public final class IdentifierLowerBounds {
   private static final long EPOCH_MARGIN = 1L << 32;
   private static final long INDEX_MARGIN = 1L << 36;
 
-  private IdentifierFloors() {}
+  private IdentifierLowerBounds() {}
 
-  public static long computeEpochFloor(long maxKnownEpoch, long nowMicros) {
+  public static long computeEpochLowerBound(long maxKnownEpoch, long nowMicros) {
     return nowMicros > maxKnownEpoch ? nowMicros : maxKnownEpoch + EPOCH_MARGIN;
   }
 
   /** Returns the floor of revisions and watch positions. */
-  public static long computeIndexFloor(long maxKnownIndex, long nowMicros) {
+  public static long computeIndexLowerBound(long maxKnownIndex, long nowMicros) {
     return nowMicros > maxKnownIndex ? nowMicros : maxKnownIndex + INDEX_MARGIN;
   }
 }
