@@ -29,6 +29,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [peer-transport](peer-transport.md): each thread has its own connection to every peer.
 - [log-storage](log-storage.md): salted batches tell a torn tail from corruption in reused segments.
 - [log-migration](log-migration.md): commands of 0.1.0 are replayed by a frozen copy of their rules.
+- [rolling-upgrades](rolling-upgrades.md): a replicated cluster version names the formats that controllers may write.
 - [lifecycle](lifecycle.md): which numbers a restored cluster may reuse, and how the membership changes.
 
 ## Quorum policy
@@ -81,6 +82,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [restoration-pacing](restoration-pacing.md): what slowed a mass restoration, including the staleness that it causes itself.
 - [restoration-order](restoration-order.md): priorities hold across controllers, and failed searches are remembered by their cut.
 - [restoration-on-segments](restoration-on-segments.md): the machine, not the window, limited restoration.
+- [ingress-indirection](ingress-indirection.md): groups at the ingress would save at most 21% of its changes, and were not built.
 - [port-gates](port-gates.md): a drop rule at the neighbor frees the paths of a dead ingress.
 - [drains-and-reoptimization](drains-and-reoptimization.md): a drain is an attribute of the inventory, and paths return after a repair.
 - [refused-removals](refused-removals.md): a removal books its own detours, or is refused.
@@ -144,6 +146,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [write-latency-breakdown](write-latency-breakdown.md): the protocol's own waits, none of which was worth removing.
 - [state-thread-cost](state-thread-cost.md): the cost of a write per replica, against its floor of cache misses.
 - [switch-thread-cost](switch-thread-cost.md): why a failure or a storm delayed new requests by seconds.
+- [peak-batching](peak-batching.md): batches grow with the load, in the log and in the client.
 - [storm-profile](storm-profile.md): where the CPU time goes in a storm, at the peak and when idle.
 - [aot-training](aot-training.md): the start-up cache is trained on a running cluster.
 - [emulator-cost](emulator-cost.md): much of an apparent slowdown of restoration was the emulator's.
@@ -178,9 +181,11 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [external-assumptions](external-assumptions.md): beliefs about OpenFlow, Open vSwitch, gRPC and Netty, checked against their sources.
 - [real-packet-tests](real-packet-tests.md): the deployment guide's commands set up the tests on both datapaths.
 - [switch-test-finds](switch-test-finds.md): what real packets showed about the reconciler and upgrades.
+- [operator-interfaces-test](operator-interfaces-test.md): an independent test of tenants, simulations and the web page.
 - [revalidation-fault-trials](revalidation-fault-trials.md): the evidence of revalidation under faults, with real packets.
 - [emulator](emulator.md): one thread serves thousands of switches, no more permissively than Open vSwitch.
 - [switch-model](switch-model.md): the emulator and the simulators share one model of a switch.
 - [generated-networks](generated-networks.md): how the reference network was calibrated.
 - [reference-benchmark](reference-benchmark.md): one script makes the measurement on separate hosts repeatable.
+- [python-harness](python-harness.md): one client and two kinds of cluster replace eight harnesses.
 - [test-jobs](test-jobs.md): one build, and then jobs by tag side by side.
