@@ -21,6 +21,12 @@ public final class SearchBudget {
 
   private SearchBudget() {}
 
+  /** Returns a budget that ends after {@code maxSwitchCount} switches in all its searches. */
+  public static BooleanSupplier createSwitchBudget(int maxSwitchCount) {
+    int[] switchCount = {0};
+    return () -> (switchCount[0] += SWITCHES_PER_CHECK) > maxSwitchCount;
+  }
+
   /** Runs {@code computation}, and returns null if {@code isExhausted} aborted it. */
   public static <T> @Nullable T runWithinBudget(
       BooleanSupplier isExhausted, Supplier<T> computation) {

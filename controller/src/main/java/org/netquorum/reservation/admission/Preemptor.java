@@ -233,9 +233,7 @@ final class Preemptor {
   }
 
   private void evictVictims(PendingProposal pending, VictimSelector selector, Hold hold) {
-    int[] switchCount = {0};
-    BooleanSupplier isExhausted =
-        () -> (switchCount[0] += SearchBudget.SWITCHES_PER_CHECK) > DETOUR_SEARCH_SWITCH_COUNT;
+    BooleanSupplier isExhausted = SearchBudget.createSwitchBudget(DETOUR_SEARCH_SWITCH_COUNT);
     for (int slot : selector.listVictimSlots()) {
       ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
       Route detour = selector.findRemainingPath(victim, searches.getPathSearch());

@@ -57,11 +57,7 @@ record WriteSearch(
   }
 
   private static BooleanSupplier createShortBudget() {
-    int[] switchCount = {0};
-    return () -> {
-      switchCount[0] += SearchBudget.SWITCHES_PER_CHECK;
-      return switchCount[0] > SHORT_SEARCH_SWITCH_COUNT;
-    };
+    return SearchBudget.createSwitchBudget(SHORT_SEARCH_SWITCH_COUNT);
   }
 
   /** Returns null if the search takes longer than {@link WorkScheduler#MAX_DELAY_NANOS}. */

@@ -677,7 +677,7 @@ public final class Restorer
     boolean isExhausted = outcome == Outcome.STATE_FULL || outcome == Outcome.LABELS_EXHAUSTED;
     if (record != null && !isMarkedDown && !isExhausted && pathHealth.needsPath(record)) {
       // The change lost a race, or its new path has failed already.
-      window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
+      endUnmeasuredChange();
       if (isMoved || refusalCountsBySlot.addTo(slot, 1) < MAX_IMMEDIATE_RETRY_COUNT) {
         addAffected(record);
       }
@@ -720,8 +720,16 @@ public final class Restorer
       // Only a late confirmation shows a saturated switch. A silent one must not narrow the window.
       installationsBySlot.remove(slot);
       expiredSlots.set(slot);
-      window.recordEnd(scheduler.getNanos(), scheduler.getNanos(), /* isCompleted= */ false);
+      endUnmeasuredChange();
     }
+  }
+
+  /**
+   * Frees an entry of the window without a latency sample. The refusals of a burst end before its
+   * first confirmation, so late ones would close the window on their own retries.
+   */
+  private void endUnmeasuredChange() {
+    window.recordEnd(scheduler.getNanos(), scheduler.getNanos(), /* isCompleted= */ false);
   }
 
   private void endInstallation(int slot, boolean isCompleted) {
