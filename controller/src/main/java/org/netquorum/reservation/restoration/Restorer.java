@@ -2,13 +2,11 @@ package org.netquorum.reservation.restoration;
 
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -42,7 +40,6 @@ import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.runtime.ClientId;
-import org.netquorum.runtime.InFlightWindow;
 import org.netquorum.runtime.Job;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.runtime.ProposalTracker;
@@ -68,20 +65,8 @@ public final class Restorer
   /** Per record and {@link #STALE_RETRY_PERIOD_NANOS}. After further refusals it awaits a scan. */
   private static final int MAX_IMMEDIATE_RETRY_COUNT = 3;
 
-  /**
-   * The least sum of all controllers' base windows. A burst of them restores the paths of a spine
-   * at once.
-   */
-  private static final int MIN_CLUSTER_WINDOW_SIZE = 4096;
-
-  /** Switches install in parallel, so the window of a large network grows with their number. */
-  private static final int SWITCHES_PER_WINDOW_SLOT = 4;
-
   /** The undecided changes of all controllers. The leader is serial, and its queue is bounded. */
   private static final int MAX_CLUSTER_PROPOSAL_COUNT = 32_768;
-
-  /** Keeps an unreachable switch from occupying the window. */
-  private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
 
   /** Above the longest time between two reports of one missing rule. */
   private static final long MISSING_RULE_TIMEOUT_NANOS = 3_500_000_000L;
@@ -97,9 +82,8 @@ public final class Restorer
 
   private final FailureScanner scanner;
   private final ReservationCounters counters;
-  private final InFlightWindow window;
+  private final RestorationWindow window;
   private final StateLimit stateLimit;
-  private final Supplier<FlowCacheLag> flowCacheLag;
   private final Reoptimizer reoptimizer;
 
   /** Records whose current path is broken. */
@@ -121,15 +105,9 @@ public final class Restorer
   /** Records whose path works, but may be longer than necessary. */
   private final PlanningQueue reoptimizedRecords;
 
-  /** The slots in the window: first until their change is decided. */
+  /** The slots whose change is undecided. */
   private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
       new Int2ObjectOpenHashMap<>();
-
-  /** Then until their new path is installed, with the time of the proposal. */
-  private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
-
-  /** The installations that have left the window unconfirmed. */
-  private final BitSet expiredSlots = new BitSet();
 
   private final Int2IntOpenHashMap refusalCountsBySlot = new Int2IntOpenHashMap();
 
@@ -155,7 +133,6 @@ public final class Restorer
 
     this.counters = counters;
     this.stateLimit = stateLimit;
-    this.flowCacheLag = flowCacheLag;
     barrier = new PriorityBarrier(this::awaitsRestoration, scheduler::getNanos);
     reoptimizer = new Reoptimizer(state, pathHealth, stateLimit::isNearlyFull);
     brokenRecords =
@@ -175,13 +152,13 @@ public final class Restorer
             planner, Purpose.IMPROVEMENT, pathHealth::canReoptimize, this::proposeImprovements);
     scanner = createScanner.apply(this);
 
-    window = new InFlightWindow(this::computeBaseWindowSize);
+    window = new RestorationWindow(state, scheduler, flowCacheLag, scanner::getLiveControllerCount);
     state.addListener(scanner);
 
     scheduler.repeat(
         EXPIRY_PERIOD_NANOS,
         () -> {
-          expireInstallations();
+          window.expireInstallations();
           requestBatches();
         });
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
@@ -309,17 +286,10 @@ public final class Restorer
     return brokenRecords.slots.getSize() > BATCH_SIZE;
   }
 
-  private int computeBaseWindowSize() {
-    int switchCount = state.getInventory().getSwitchCount();
-    return Math.ceilDiv(
-        Math.max(MIN_CLUSTER_WINDOW_SIZE, switchCount / SWITCHES_PER_WINDOW_SLOT),
-        scanner.getLiveControllerCount());
-  }
-
   /** Returns how many more changes may be proposed now. */
   private int computeFreeCount() {
     return Math.min(
-        window.getFreeCount(scheduler.getNanos()),
+        window.getFreeCount(),
         MAX_CLUSTER_PROPOSAL_COUNT / scanner.getLiveControllerCount() - proposalsBySlot.size());
   }
 
@@ -465,7 +435,7 @@ public final class Restorer
     public void onLost() {
       for (int slot : undecidedRevisionsBySlot.keySet().toIntArray()) {
         proposalsBySlot.remove(slot);
-        window.recordEnd(proposalNanos, scheduler.getNanos(), /* isCompleted= */ false);
+        window.endChange(proposalNanos, /* isCompleted= */ false);
         ReservationRecord record = state.getRecord(slot);
         if (record != null && pathHealth.needsPath(record)) {
           addAffected(record);
@@ -488,7 +458,7 @@ public final class Restorer
         yield reason == DownReason.NONE ? DownReason.NO_PATH : reason;
       }
       case EVICT ->
-          waits.recordFailedSearch(record, nowNanos, getLagNanos(record.slot()))
+          waits.recordFailedSearch(record, nowNanos, window.getLagNanos(record.slot()))
               ? null
               : DownReason.NO_CAPACITY;
       case RETRY -> {
@@ -645,11 +615,9 @@ public final class Restorer
       }
       restore.addChanges(change);
       PathStage.PROPOSED.log(slot);
-      endInstallation(slot, /* isCompleted= */ false);
-      expiredSlots.clear(slot);
       batch.undecidedRevisionsBySlot.put(slot, change.getExpectedRevision());
       proposalsBySlot.put(slot, batch);
-      window.recordStart();
+      window.startChange(slot);
     }
     if (restore.getChangesCount() > 0) {
       log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore), batch);
@@ -676,16 +644,17 @@ public final class Restorer
     // A lack of memory or labels lasts, so only the next scan retries it.
     boolean isExhausted = outcome == Outcome.STATE_FULL || outcome == Outcome.LABELS_EXHAUSTED;
     if (record != null && !isMarkedDown && !isExhausted && pathHealth.needsPath(record)) {
-      // The change lost a race, or its new path has failed already.
-      endUnmeasuredChange();
+      // The change lost a race, or its new path has failed already. The refusals of a burst end
+      // before its first confirmation, so late ones would close the window on their own retries.
+      window.endUnmeasuredChange();
       if (isMoved || refusalCountsBySlot.addTo(slot, 1) < MAX_IMMEDIATE_RETRY_COUNT) {
         addAffected(record);
       }
     } else if (isMoved) {
-      installationsBySlot.putAndMoveToLast(slot, batch.proposalNanos);
+      window.awaitInstallation(slot, batch.proposalNanos);
       requestBatches();
     } else {
-      window.recordEnd(batch.proposalNanos, scheduler.getNanos(), /* isCompleted= */ isMarkedDown);
+      window.endChange(batch.proposalNanos, /* isCompleted= */ isMarkedDown);
       requestBatches();
     }
   }
@@ -698,51 +667,8 @@ public final class Restorer
       barrier.removeSlot(change.getSlot());
       requestBatches();
     }
-    if (expiredSlots.get(change.getSlot()) && (after == null || after.isConfirmed())) {
-      expiredSlots.clear(change.getSlot());
-      long nowNanos = scheduler.getNanos();
-      window.recordStart();
-      window.recordEnd(nowNanos - INSTALL_TIMEOUT_NANOS, nowNanos, /* isCompleted= */ false);
-    }
-    if (!installationsBySlot.isEmpty() && (after == null || after.isConfirmed())) {
-      endInstallation(change.getSlot(), /* isCompleted= */ true);
+    if ((after == null || after.isConfirmed()) && window.onRecordSettled(change.getSlot())) {
       requestBatches();
     }
-  }
-
-  private void expireInstallations() {
-    while (!installationsBySlot.isEmpty()) {
-      int slot = installationsBySlot.firstIntKey();
-      long lagNanos = getLagNanos(slot);
-      if (scheduler.getNanos() - installationsBySlot.get(slot) < INSTALL_TIMEOUT_NANOS + lagNanos) {
-        return;
-      }
-      // Only a late confirmation shows a saturated switch. A silent one must not narrow the window.
-      installationsBySlot.remove(slot);
-      expiredSlots.set(slot);
-      endUnmeasuredChange();
-    }
-  }
-
-  /**
-   * Frees an entry of the window without a latency sample. The refusals of a burst end before its
-   * first confirmation, so late ones would close the window on their own retries.
-   */
-  private void endUnmeasuredChange() {
-    window.recordEnd(scheduler.getNanos(), scheduler.getNanos(), /* isCompleted= */ false);
-  }
-
-  private void endInstallation(int slot, boolean isCompleted) {
-    if (installationsBySlot.containsKey(slot)) {
-      window.recordEnd(
-          installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, getLagNanos(slot));
-    }
-  }
-
-  private long getLagNanos(int slot) {
-    EncodedRecord record = state.getState().viewRecord(slot);
-    FlowCacheLag lag = flowCacheLag.get();
-    return (record == null ? lag : lag.forSwitch(state.getInventory(), record.getSource()))
-        .toNanos();
   }
 }
