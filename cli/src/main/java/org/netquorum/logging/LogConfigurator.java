@@ -45,6 +45,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     root.addAppender(queue);
     root.setLevel(Level.WARN);
     loggers.getLogger("org.netquorum").setLevel(Level.INFO);
+    // Netty warns on a host with only a loopback interface. It needs the address only for channel
+    // ids.
+    loggers.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     for (String property : System.getProperties().stringPropertyNames()) {
       if (property.equals(DEFAULT_LEVEL_PROPERTY)) {
         setLevel(root, property);
