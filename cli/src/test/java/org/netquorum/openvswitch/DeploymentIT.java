@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,16 +34,26 @@ class DeploymentIT {
   private static final List<String> CONTROLLERS = List.of("c1", "c2", "c3");
   private static final String ADMIN = "admin";
 
+  /** The tests share one installation, since its start-up caches take most of their time. */
+  @TempDir static Path installationDirectory;
+
   @TempDir Path directory;
   private OpenVSwitchNetwork network;
   private DeploymentGuide guide;
 
+  @BeforeAll
+  static void installArchive() throws IOException {
+    Files.copy(ARCHIVE, installationDirectory.resolve(ARCHIVE.getFileName()));
+    String script = relocatePaths(new DeploymentGuide().getBlock("sh", "--strip-components"));
+    try (OpenVSwitchNetwork host = new OpenVSwitchNetwork(installationDirectory)) {
+      host.run(null, "set -e\nchmod 755 .\n" + script);
+    }
+  }
+
   @BeforeEach
-  void installArchive() throws IOException {
+  void createNetworkAndGuide() throws IOException {
     network = new OpenVSwitchNetwork(directory);
     guide = new DeploymentGuide();
-    Files.copy(ARCHIVE, directory.resolve(ARCHIVE.getFileName()));
-    runScript(null, guide.getBlock("sh", "--strip-components"));
   }
 
   @AfterEach
@@ -58,7 +69,7 @@ class DeploymentIT {
 
   @Test
   void archiveHasEveryFileThatItsManualLinksTo() throws IOException {
-    Path home = directory.resolve("opt");
+    Path home = installationDirectory.resolve("opt");
     List<Path> pages =
         new ArrayList<>(List.of(home.resolve("README.md"), home.resolve("CHANGELOG.md")));
     try (Stream<Path> files = Files.list(home.resolve("docs"))) {
@@ -165,7 +176,9 @@ class DeploymentIT {
     runScript(
         id, "chmod 755 . && cp -a cluster/%s %s && chown -R 65534:65534 %2$s".formatted(id, home));
     String command =
-        Files.readAllLines(directory.resolve("opt/systemd/netquorum-controller.service")).stream()
+        Files.readAllLines(
+                installationDirectory.resolve("opt/systemd/netquorum-controller.service"))
+            .stream()
             .filter(line -> line.startsWith("ExecStart="))
             .findFirst()
             .orElseThrow()
@@ -185,7 +198,7 @@ class DeploymentIT {
     return network.run(namespace, "set -e\n" + relocatePaths(script));
   }
 
-  private String relocatePaths(String text) {
-    return text.replace("/opt/netquorum", directory.resolve("opt").toString());
+  private static String relocatePaths(String text) {
+    return text.replace("/opt/netquorum", installationDirectory.resolve("opt").toString());
   }
 }

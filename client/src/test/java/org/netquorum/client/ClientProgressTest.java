@@ -162,7 +162,7 @@ class ClientProgressTest {
     first.paused = true;
     proxy.target = second.url;
     // The first keepalive ping, after 10 s, would also end the connection.
-    for (int count = 0; second.probes.availablePermits() == 0; count++) {
+    for (int count = 0; second.probes.availablePermits() + second.requests.size() == 0; count++) {
       assertTrue(count < 16, "the client has not reconnected");
       client
           .withTimeout(Duration.ofMillis(500))

@@ -27,9 +27,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationState;
@@ -45,15 +42,16 @@ import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
-/** Opens the files that each release wrote, which {@code fixtures/README.md} describes. */
+/**
+ * Opens the files that a release wrote, which {@code fixtures/README.md} describes. Each release
+ * has a subclass, so that they run in parallel.
+ */
 @Tag("cluster")
 @Timeout(600)
-@ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
-class CompatibilityTest {
+abstract class CompatibilityContract {
   private static final List<String> MEMBER_IDS = List.of("c1", "c2", "c4");
 
-  @Parameter String version;
+  private final String version;
   @TempDir Path fixtureDirectory;
   @TempDir Path clusterDirectory;
   private SecuredCluster cluster;
@@ -61,6 +59,10 @@ class CompatibilityTest {
 
   /** By id: the revision at which a {@code DOWN} reservation of the release got its reason. */
   private final Map<String, JsonNode> migratedRevisions = new TreeMap<>();
+
+  CompatibilityContract(String version) {
+    this.version = version;
+  }
 
   @BeforeEach
   void unpackFixture() throws IOException {
@@ -431,7 +433,8 @@ class CompatibilityTest {
   private JsonNode sendRequest(String id, String secret, String method, String path, String body)
       throws Exception {
     return waitUntil(
-        () -> cluster.sendRequest(id, secret, method, path, body), CompatibilityTest::isFinalReply);
+        () -> cluster.sendRequest(id, secret, method, path, body),
+        CompatibilityContract::isFinalReply);
   }
 
   private static boolean isFinalReply(JsonNode reply) {
