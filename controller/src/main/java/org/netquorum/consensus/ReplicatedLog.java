@@ -59,8 +59,8 @@ public interface ReplicatedLog {
    */
   boolean isReady();
 
-  /** Returns whether this controller hears a majority, without which it starts no election. */
-  default boolean hearsMajority() {
+  /** Returns whether this controller can reach a majority, without which it starts no election. */
+  default boolean isMajorityReachable() {
     return true;
   }
 

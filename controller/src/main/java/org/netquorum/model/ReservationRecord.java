@@ -303,7 +303,7 @@ public record ReservationRecord(
   }
 
   /** Returns the legs whose current path has {@code pathRevision}. */
-  public List<Leg> listRenewableLegs(long pathRevision) {
+  public List<Leg> listReinstallableLegs(long pathRevision) {
     return legs.stream()
         .filter(leg -> leg.isActive() && leg.paths().getLast().revision() == pathRevision)
         .toList();

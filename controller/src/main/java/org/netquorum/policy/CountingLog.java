@@ -71,8 +71,8 @@ public final class CountingLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean hearsMajority() {
-    return log.hearsMajority();
+  public boolean isMajorityReachable() {
+    return log.isMajorityReachable();
   }
 
   @Override

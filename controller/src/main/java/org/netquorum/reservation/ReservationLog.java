@@ -104,7 +104,8 @@ public final class ReservationLog {
       lastReadyNanos = scheduler.getNanos();
       return true;
     }
-    return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS && log.hearsMajority();
+    return scheduler.getNanos() - lastReadyNanos < LEADER_TIMEOUT_NANOS
+        && log.isMajorityReachable();
   }
 
   public List<String> getMemberRegions() {

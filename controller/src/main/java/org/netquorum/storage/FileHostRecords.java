@@ -156,7 +156,8 @@ public final class FileHostRecords implements HostRecords {
           .setValue(secret.value());
     }
     CommittedMembership membership = builder.build();
-    // The peers would adopt a damaged position as their vote floor, which no log reaches.
+    // The peers would adopt a damaged position as their membership lower bound, which no log
+    // reaches.
     if (stored.checksum() != null
         && stored.checksum() != computeChecksum(stored.clusterId(), membership)) {
       throw new IOException(

@@ -71,7 +71,7 @@ class PathReinstallTest {
   }
 
   @Test
-  void delayedRenewalDoesNotUndoAMove() {
+  void delayedReinstallDoesNotUndoAMove() {
     owner.withholdsProposals = true;
     reportMissingRule(installed.revision());
     cluster.setLinkState(0, LinkState.DOWN);

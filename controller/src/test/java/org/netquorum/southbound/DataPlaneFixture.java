@@ -482,7 +482,7 @@ public final class DataPlaneFixture {
   }
 
   /** Commits the renewal of a path, if it is confirmed and current. */
-  void renewPath(int slot, long pathRevision) {
+  void reinstallPath(int slot, long pathRevision) {
     if (findConfirmedLeg(slot, pathRevision) != null) {
       commitAppended();
     }

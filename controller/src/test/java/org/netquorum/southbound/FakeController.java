@@ -144,7 +144,7 @@ public final class FakeController
             this,
             fixture::retire,
             fixture::setLearnedLimit,
-            fixture::renewPath,
+            fixture::reinstallPath,
             (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             gateReports::add,
             connectionListener,

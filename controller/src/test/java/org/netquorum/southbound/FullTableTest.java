@@ -115,7 +115,7 @@ class FullTableTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void renewedPathGetsAFreeEntryAfterConfirmedPathsAndBeforeNewOnes(int switchIndex) {
+  void reinstalledPathGetsAFreeEntryAfterConfirmedPathsAndBeforeNewOnes(int switchIndex) {
     FakeSwitch target = fixture.getSwitch(switchIndex);
     fixture.reserve(null, 1, 0, 1, 2);
     fixture.reserve(createMatch(9, 0), 1, 0, 1, 2);

@@ -99,14 +99,14 @@ public final class Administration {
     LocalLog log = replica.log();
     long commitIndex = replica.commitTracker().getCommitIndex();
     BitSet confirmedIds = role.getConfirmedIds();
-    confirmedIds.set(replica.getLocalId(), replica.confirmation().isConfirmed());
+    confirmedIds.set(replica.getLocalId(), replica.recoveryState().isConfirmed());
     return new LogStatus(
         log.getCurrentTerm(),
         commitIndex,
         log.getLastIndex(),
         log.getDurableIndex(),
         snapshots.getSnapshotIndex(),
-        replica.confirmation().isConfirmed(),
+        replica.recoveryState().isConfirmed(),
         confirmedIds.stream().boxed().toList(),
         role.getLeaderId() == 0 ? new ElectionDiagnosis(replica, peers).describeCause() : "",
         peers.collectForkedIds(),
@@ -166,7 +166,7 @@ public final class Administration {
         DrainChange.newBuilder()
             .setKind(kind)
             .setControllerId(replica.getLocalId())
-            .setIncarnation(replica.confirmation().getIncarnation());
+            .setIncarnation(replica.recoveryState().getIncarnation());
     return submit(
         AdminRequest.newBuilder().setDrain(change).setWorkingMembers(working),
         fence,
@@ -191,11 +191,11 @@ public final class Administration {
       return CompletableFuture.failedFuture(fence.createRefusal("the log"));
     }
     var diagnosis = new ElectionDiagnosis(replica, peers);
-    if (diagnosis.areAllLogsBelowFloor()) {
+    if (diagnosis.areAllLogsBelowLowerBound()) {
       return CompletableFuture.failedFuture(
           new AdministrationException(Reason.INVALID_ARGUMENT, diagnosis.describeCause()));
     }
-    replica.confirmation().acceptDisks();
+    replica.recoveryState().acceptDisks();
     for (int id : getMemberIds()) {
       if (id != replica.getLocalId() && peers.getAnnouncement(id).hasLastEntry()) {
         replica.send(
@@ -210,7 +210,7 @@ public final class Administration {
   public void receiveDiskAcceptance(LogPosition lastEntry) {
     if (roles.getRole().getLeaderId() == 0
         && lastEntry.getTerm() == replica.log().getLastPosition().getTerm()) {
-      replica.confirmation().acceptDisks();
+      replica.recoveryState().acceptDisks();
     }
   }
 
@@ -253,8 +253,8 @@ public final class Administration {
       lastLeaderNanos = replica.getNanos();
     }
     // A leader that fails before that point has no successor without the acceptance.
-    if (replica.confirmation().areDisksAccepted() && roles.hasConfirmedMajority()) {
-      replica.confirmation().endDiskAcceptance();
+    if (replica.recoveryState().areDisksAccepted() && roles.hasConfirmedMajority()) {
+      replica.recoveryState().endDiskAcceptance();
     }
     if (callsByNonce.isEmpty()) {
       return;

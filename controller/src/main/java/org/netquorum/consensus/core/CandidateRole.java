@@ -15,7 +15,7 @@ import org.netquorum.consensus.configuration.ConfigurationHistory;
 import org.netquorum.consensus.election.CandidateCatchUp;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.Vote;
-import org.netquorum.consensus.replica.Confirmation;
+import org.netquorum.consensus.replica.RecoveryState;
 import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.wire.PeerMessage;
 import org.netquorum.consensus.wire.ReplicaStatus;
@@ -164,13 +164,13 @@ final class CandidateRole implements Role {
         new Vote(
             log.getCurrentTerm() + termStep,
             replica.getLocalId(),
-            replica.confirmation().getIncarnation()));
+            replica.recoveryState().getIncarnation()));
     LOGGER.info("Starting the election of term {}", log.getCurrentTerm());
     requestVotes(replica.configurations().getNewest().voterIds(), ballot, false);
     log.runWhenDurable(() -> {
       if (ballot.equals(election)) {
         awaitWinner();
-        countVote(ballot, replica.getLocalId(), replica.confirmation().getStatus());
+        countVote(ballot, replica.getLocalId(), replica.recoveryState().getStatus());
       }
     });
   }
@@ -269,12 +269,12 @@ final class CandidateRole implements Role {
       preVoteStartNanos = replica.getNanos();
       Ballot ballot =
           createBallot(
-              replica.confirmation().areDisksAccepted()
+              replica.recoveryState().areDisksAccepted()
                   ? QuorumRules.TRUST_ALL_DISKS
                   : replica.options().toleratedRollbacks());
       preVote = ballot;
       requestVotes(replica.configurations().getNewest().voterIds(), ballot, true);
-      ballot.grants().put(replica.getLocalId(), replica.confirmation().getStatus());
+      ballot.grants().put(replica.getLocalId(), replica.recoveryState().getStatus());
       delayElection(countPreferredPeers() == 0 ? 0 : PREFERENCE_NANOS);
     }
   }
@@ -294,7 +294,7 @@ final class CandidateRole implements Role {
         configurations.getNewest().replicas().stream()
             .anyMatch(member -> member.id() == replica.getLocalId());
     return !installingSnapshot.getAsBoolean()
-        && replica.containsFloor()
+        && replica.containsLowerBound()
         && replica.canVoteFor(replica.log().getLastPosition())
         && (isReplica || removalPending);
   }
@@ -318,7 +318,7 @@ final class CandidateRole implements Role {
   static VoteRequest.Builder createVoteRequest(Replica replica) {
     return VoteRequest.newBuilder()
         .setRank(replica.candidates().getRank(replica.getLocalId()))
-        .setIncarnation(replica.confirmation().getIncarnation())
+        .setIncarnation(replica.recoveryState().getIncarnation())
         .setLastIndex(replica.log().getLastIndex())
         .setLastTerm(replica.log().getLastTerm());
   }
@@ -348,8 +348,8 @@ final class CandidateRole implements Role {
    * every reachable voter, the candidate has the newest log that remains.
    */
   private boolean hasAwaitedPreVotes(Ballot ballot) {
-    awaitedIds.addAll(replica.confirmation().getAwaitedIds());
-    return replica.confirmation().areDisksAccepted()
+    awaitedIds.addAll(replica.recoveryState().getAwaitedIds());
+    return replica.recoveryState().areDisksAccepted()
         && awaitedIds.stream().filter(getVoters()::contains).allMatch(ballot.grants()::containsKey);
   }
 
@@ -382,7 +382,7 @@ final class CandidateRole implements Role {
     boolean bootedBefore =
         earlierStatus != null && earlierStatus.getIncarnation() == status.getIncarnation();
     return status.getConfirmed() || bootedBefore
-        ? Confirmation.getParticipation(status)
+        ? RecoveryState.getParticipation(status)
         : Participation.ABSENT;
   }
 

@@ -100,16 +100,16 @@ final class ConsensusCore {
         () -> {
           restored = true;
           replica
-              .floor()
+              .lowerBound()
               .recreateIfMissing(
                   replica.configurations(),
                   replica.commitTracker().getCommitIndex(),
                   replica.log());
-          resumeCommit(replica.confirmation().resumeRecord(replica.log(), recovery.condition()));
-          resumeCommit(replica.floor().getPosition());
+          resumeCommit(replica.recoveryState().resumeRecord(replica.log(), recovery.condition()));
+          resumeCommit(replica.lowerBound().getPosition());
           updateMembers();
           roles.becomeCandidate(members.size() == 1 ? 0 : CandidateRole.RETRY_NANOS);
-          enterFloorTerm();
+          enterLowerBoundTerm();
           publishView();
         });
   }
@@ -201,17 +201,17 @@ final class ConsensusCore {
   }
 
   private void receiveAnnouncement(int senderId, PeerMessage message) {
-    LogPosition previousFloor = replica.floor().getPosition();
-    replica.floor().raiseTo(message.getAnnouncement().getMembership());
-    enterFloorTerm();
-    if (!replica.floor().getPosition().equals(previousFloor)) {
+    LogPosition previousLowerBound = replica.lowerBound().getPosition();
+    replica.lowerBound().raiseTo(message.getAnnouncement().getMembership());
+    enterLowerBoundTerm();
+    if (!replica.lowerBound().getPosition().equals(previousLowerBound)) {
       // A removed controller gets no other notice of this commit.
-      resumeCommit(replica.floor().getPosition());
+      resumeCommit(replica.lowerBound().getPosition());
       updateMembers();
     }
     LogPosition replacement = message.getAnnouncement().getReplacement();
     if (filter.isAdmitted(senderId)
-        && IncarnationTable.isReplacedBy(replica.confirmation().getStatus(), replacement)) {
+        && IncarnationTable.isReplacedBy(replica.recoveryState().getStatus(), replacement)) {
       // The peer reports a duplicate only after a message from it, and this may be the first one.
       replica.send(senderId, PeerMessage.newBuilder());
       stopIfReplacedBy(replacement);
@@ -232,13 +232,13 @@ final class ConsensusCore {
   }
 
   /** A leader of an earlier term may still use earlier members, so it must not be followed. */
-  private void enterFloorTerm() {
-    roles.advanceTerm(replica.floor().getPosition().getTerm());
+  private void enterLowerBoundTerm() {
+    roles.advanceTerm(replica.lowerBound().getPosition().getTerm());
   }
 
   private void stopIfReplacedBy(LogPosition replacement) {
-    if (IncarnationTable.isReplacedBy(replica.confirmation().getStatus(), replacement)) {
-      replica.confirmation().revoke();
+    if (IncarnationTable.isReplacedBy(replica.recoveryState().getStatus(), replacement)) {
+      replica.recoveryState().revoke();
       stopProcess(
           "another process has joined the cluster as %s at log index %d and replaces this one; run each controller on one host only"
               .formatted(Member.formatId(replica.getLocalId()), replacement.getIndex()));
@@ -256,7 +256,7 @@ final class ConsensusCore {
     if (stopReason != null) {
       // The last announcements have left by now. A hung disk delays the exit, but cannot prevent
       // it.
-      if (replica.floor().isDurable() || ++stoppedTickCount >= Timing.DISCOVERY_TICKS) {
+      if (replica.lowerBound().isDurable() || ++stoppedTickCount >= Timing.DISCOVERY_TICKS) {
         throw new ControllerStoppedException(stopReason);
       }
     } else if (restored) {
@@ -264,10 +264,10 @@ final class ConsensusCore {
       log.onTick();
       replica.blocks().onTick();
       replica.updateBatchExtension();
-      replica.confirmation().onTick();
+      replica.recoveryState().onTick();
       replica.commitTracker().updateConfirmation();
       replica
-          .confirmation()
+          .recoveryState()
           .recordCommit(
               log.getPosition(
                   Math.min(replica.commitTracker().getCommitIndex(), log.getDurableIndex())));
@@ -299,12 +299,12 @@ final class ConsensusCore {
   }
 
   private void handleProgress() {
-    // A floor that contradicts the log must remain, so that the next tick reports the fork.
-    if (!replica.contradictsFloor()) {
+    // A lower bound that contradicts the log must remain, so that the next tick reports the fork.
+    if (!replica.contradictsLowerBound()) {
       long commitIndex = replica.commitTracker().getCommitIndex();
       Configuration committed = replica.configurations().getAt(commitIndex);
-      replica.floor().raiseTo(committed.stored(), replica.log());
-      replica.floor().recordMemberSecret(committed.stored(), commitIndex, replica.log());
+      replica.lowerBound().raiseTo(committed.stored(), replica.log());
+      replica.lowerBound().recordMemberSecret(committed.stored(), commitIndex, replica.log());
     }
     if (membersIndex != replica.getDeliveredConfiguration().index()) {
       updateMembers();
@@ -335,8 +335,12 @@ final class ConsensusCore {
         ElectionDiagnosis.getKnownConfiguration(replica).stored().getMembersList().stream()
             .map(MemberRecord::getId)
             .toList(),
-        replica.containsFloor() ? replica.log().getLastPosition() : replica.floor().getPosition(),
-        replica.containsFloor() ? replica.floor().getPosition() : LogPosition.getDefaultInstance(),
+        replica.containsLowerBound()
+            ? replica.log().getLastPosition()
+            : replica.lowerBound().getPosition(),
+        replica.containsLowerBound()
+            ? replica.lowerBound().getPosition()
+            : LogPosition.getDefaultInstance(),
         administration.getStalledIds(),
         replica.getDeliveredConfiguration().stored().getDrainsMap(),
         Arrays.stream(StateClass.values()).map(administration::getQuorum).toList(),
@@ -385,16 +389,16 @@ final class ConsensusCore {
   private void updateMembers() {
     membersIndex = replica.getDeliveredConfiguration().index();
     List<Member> current = replica.configurations().getReplicas(membersIndex);
-    if (!replica.containsFloor()) {
-      current = MemberCodec.mergeMembers(List.of(replica.floor().getMembers(), current));
+    if (!replica.containsLowerBound()) {
+      current = MemberCodec.mergeMembers(List.of(replica.lowerBound().getMembers(), current));
     }
     if (!replica.hasCaughtUp()) {
       current = addConfiguredMembers(current);
     }
     members = current;
     removedMembers =
-        replica.floor().isMember(replica.getLocalId())
-            ? replica.floor().getRemovedMembers()
+        replica.lowerBound().isMember(replica.getLocalId())
+            ? replica.lowerBound().getRemovedMembers()
             : List.of();
     peers.updateFilter(getLeaderId());
   }

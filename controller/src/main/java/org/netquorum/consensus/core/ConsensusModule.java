@@ -84,7 +84,7 @@ public final class ConsensusModule implements ReplicatedLog {
         Replica.create(options, consensusThread, state, channel, health, storage, records, random);
     blocks = replica.blocks();
     batchExtension = replica.batchExtension();
-    incarnation = replica.confirmation().getIncarnation();
+    incarnation = replica.recoveryState().getIncarnation();
     core = new ConsensusCore(replica, storage);
     applier.updateView(core.getPublishedView());
     administration =
@@ -213,7 +213,7 @@ public final class ConsensusModule implements ReplicatedLog {
   }
 
   @Override
-  public boolean hearsMajority() {
+  public boolean isMajorityReachable() {
     List<Integer> voterIds = getVoterIds();
     return voterIds.stream().filter(health::isAlive).count() > voterIds.size() / 2;
   }

@@ -242,7 +242,7 @@ final class FollowerRole implements Role {
 
   @Override
   public void onProgress() {
-    if (replica.confirmation().isConfirmed() && !lastAck.getStatus().getConfirmed()) {
+    if (replica.recoveryState().isConfirmed() && !lastAck.getStatus().getConfirmed()) {
       sendAck();
     }
   }

@@ -21,8 +21,8 @@ import org.netquorum.consensus.reconfiguration.QuorumResizer;
 import org.netquorum.consensus.reconfiguration.UpgradeFinalizer;
 import org.netquorum.consensus.replica.BlockChannel;
 import org.netquorum.consensus.replica.CommitTracker;
-import org.netquorum.consensus.replica.Confirmation;
 import org.netquorum.consensus.replica.PeerRegistry;
+import org.netquorum.consensus.replica.RecoveryState;
 import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.replication.AckTable;
 import org.netquorum.consensus.replication.BlockQueue;
@@ -120,8 +120,8 @@ public final class LeaderRole implements Role {
       firstEntry.setRecoveryTimeMicros(replica.options().wallClock().millis() * 1000);
     }
     appendEntry(firstEntry);
-    if (replica.confirmation().getEntryIndex() == 0) {
-      appendConfirmation(replica.getLocalId(), replica.confirmation().getStatus());
+    if (replica.recoveryState().getEntryIndex() == 0) {
+      appendConfirmation(replica.getLocalId(), replica.recoveryState().getStatus());
     }
     updateReplicas();
     blocks.beginSession();
@@ -253,7 +253,7 @@ public final class LeaderRole implements Role {
 
   @Override
   public void onProgress() {
-    if (replica.confirmation().isConfirmed() && !acks.isConfirmed(replica.getLocalId())) {
+    if (replica.recoveryState().isConfirmed() && !acks.isConfirmed(replica.getLocalId())) {
       onDurable();
     }
     grantCredit();
@@ -440,14 +440,14 @@ public final class LeaderRole implements Role {
 
   private Participation getRecentParticipation(int controllerId) {
     if (controllerId == replica.getLocalId()) {
-      return Confirmation.getParticipation(replica.confirmation().getStatus());
+      return RecoveryState.getParticipation(replica.recoveryState().getStatus());
     }
     PeerProgress peer = replicator.getPeer(controllerId);
     Ack ack = acks.getAck(controllerId);
     return peer != null
             && ack.hasStatus()
             && replica.getNanos() - peer.getLastReceivedNanos() < Timing.QUORUM_TIMEOUT_NANOS
-        ? Confirmation.getParticipation(ack.getStatus())
+        ? RecoveryState.getParticipation(ack.getStatus())
         : Participation.ABSENT;
   }
 

@@ -221,7 +221,7 @@ public final class RoleManager implements Role.Transitions {
             VoteReply.newBuilder()
                 .setNonce(request.getNonce())
                 .setGranted(granted)
-                .addAllAwaitedIds(replica.confirmation().getAwaitedIds())
-                .setStatus(replica.confirmation().getStatus()));
+                .addAllAwaitedIds(replica.recoveryState().getAwaitedIds())
+                .setStatus(replica.recoveryState().getStatus()));
   }
 }

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.configuration.MemberCodec;
-import org.netquorum.consensus.replica.Confirmation;
 import org.netquorum.consensus.replica.PeerRegistry;
+import org.netquorum.consensus.replica.RecoveryState;
 import org.netquorum.consensus.replica.Replica;
 import org.netquorum.model.Member;
 import org.netquorum.quorum.Participation;
@@ -29,21 +29,26 @@ public final class ElectionDiagnosis {
   /** Returns the newest members in the log, the membership record or {@code config.json}. */
   public static Configuration getKnownConfiguration(Replica replica) {
     Configuration newest = replica.configurations().getNewest();
-    if (replica.containsFloor() && newest.getMemberCount() > 0) {
+    if (replica.containsLowerBound() && newest.getMemberCount() > 0) {
       return newest;
     }
     List<Member> members =
-        replica.containsFloor() ? replica.options().members() : replica.floor().getMembers();
+        replica.containsLowerBound()
+            ? replica.options().members()
+            : replica.lowerBound().getMembers();
     return Configuration.decode(0, Configuration.createRecord(members).build());
   }
 
-  /** Returns whether the log of every reachable member is known to end below the vote floor. */
-  public boolean areAllLogsBelowFloor() {
-    return !replica.containsFloor()
+  /**
+   * Returns whether the log of every reachable member is known to end below the membership lower
+   * bound.
+   */
+  public boolean areAllLogsBelowLowerBound() {
+    return !replica.containsLowerBound()
         && listVoters(id -> id != replica.getLocalId() && isPresent(id)).stream()
             .map(peers::getAnnouncement)
-            .allMatch(
-                peer -> peer.hasLastEntry() && !replica.floor().isReachedBy(peer.getLastEntry()));
+            .allMatch(peer ->
+                peer.hasLastEntry() && !replica.lowerBound().isReachedBy(peer.getLastEntry()));
   }
 
   /** Returns the reason and the remedy. */
@@ -53,10 +58,10 @@ public final class ElectionDiagnosis {
     if (!voters.contains(replica.getLocalId())) {
       return "this controller is not a member; add it with \"netquorum add-controller\", or stop it if it was removed";
     }
-    if (areAllLogsBelowFloor()) {
+    if (areAllLogsBelowLowerBound()) {
       return "the data directory of every reachable controller is older than the membership committed at log index %d; %s"
           .formatted(
-              replica.floor().getPosition().getIndex(),
+              replica.lowerBound().getPosition().getIndex(),
               missingIds.isEmpty()
                   ? "put the current data directories back, or restore a backup"
                   : "start or reconnect " + missingIds + ", or restore a backup if they are lost");
@@ -93,7 +98,7 @@ public final class ElectionDiagnosis {
 
   private Participation getParticipation(int id) {
     return isPresent(id)
-        ? Confirmation.getParticipation(peers.getStatus(id))
+        ? RecoveryState.getParticipation(peers.getStatus(id))
         : Participation.ABSENT;
   }
 

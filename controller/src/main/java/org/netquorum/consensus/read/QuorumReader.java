@@ -102,7 +102,7 @@ public final class QuorumReader {
   /** Returns this replica's answer. The lease is checked after the state has been read. */
   public ReadReply createReply(ReadRequest request) {
     ReadReply.Builder reply = ReadReply.newBuilder().setNonce(request.getNonce());
-    if (!replica.confirmation().isConfirmed()) {
+    if (!replica.recoveryState().isConfirmed()) {
       return reply.build();
     }
     LocalLog log = replica.log();
@@ -239,7 +239,7 @@ public final class QuorumReader {
     replica.sendToAll(controllerIds, PeerMessage.newBuilder().setReadRequest(round.request));
     if (controllerIds.contains(replica.getLocalId())) {
       receiveReply(
-          replica.getLocalId(), replica.confirmation().getStatus(), createReply(round.request));
+          replica.getLocalId(), replica.recoveryState().getStatus(), createReply(round.request));
     }
   }
 
@@ -274,6 +274,6 @@ public final class QuorumReader {
         return false;
       }
     }
-    return replica.confirmation().isConfirmed();
+    return replica.recoveryState().isConfirmed();
   }
 }

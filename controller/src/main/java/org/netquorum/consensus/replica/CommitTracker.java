@@ -20,7 +20,7 @@ import org.netquorum.runtime.Scheduler;
 public final class CommitTracker {
   private final StateChannel state;
   private final LocalLog log;
-  private final Confirmation confirmation;
+  private final RecoveryState recoveryState;
   private final ConsensusOptions.Limits limits;
   private final Pacer deliveryPacer;
   private final long[] knownVisibleIndexes = new long[StrongClasses.COUNT];
@@ -36,11 +36,11 @@ public final class CommitTracker {
       Scheduler scheduler,
       StateChannel state,
       LocalLog log,
-      Confirmation confirmation,
+      RecoveryState recoveryState,
       ConsensusOptions.Limits limits) {
     this.state = state;
     this.log = log;
-    this.confirmation = confirmation;
+    this.recoveryState = recoveryState;
     this.limits = limits;
     deliveryPacer = new Pacer(scheduler, () -> 0, this::deliverCommitted);
   }
@@ -117,7 +117,7 @@ public final class CommitTracker {
 
   public void updateConfirmation() {
     LogPosition committed = log.getPosition(Math.min(commitIndex, log.getDurableIndex()));
-    confirmation.confirmThrough(committed, log.getCurrentTerm(), deliveryPacer::requestRun);
+    recoveryState.confirmThrough(committed, log.getCurrentTerm(), deliveryPacer::requestRun);
   }
 
   /** Stops delivering entries, while a snapshot is about to replace the state. */

@@ -14,7 +14,8 @@ import org.netquorum.model.Member;
  *
  * @param visibleIndexes per strong class
  * @param votersPosition the entry as of which {@code voterIds} are known
- * @param membershipPosition the vote floor, or the default instance if the local log lacks it
+ * @param membershipPosition the membership lower bound, or the default instance if the local log
+ *     lacks it
  * @param drains the committed ones, by member id
  * @param quorums per class
  */

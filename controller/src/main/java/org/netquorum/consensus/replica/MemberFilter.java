@@ -3,7 +3,7 @@ package org.netquorum.consensus.replica;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.netquorum.consensus.configuration.MembershipFloor;
+import org.netquorum.consensus.configuration.MembershipLowerBound;
 import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.consensus.wire.Announcement;
 import org.netquorum.consensus.wire.MemberRecord;
@@ -14,9 +14,9 @@ import org.netquorum.quorum.QuorumRules;
  * Decides which controllers this one exchanges messages with. A certificate does not decide that,
  * since it outlives the removal of its controller.
  *
- * <p>The replicas of the local log are admitted, or the members of a vote floor that it lacks. So
- * are those that a peer with a newer log names, since a controller whose addition this one has
- * missed may be the only one that can lead.
+ * <p>The replicas of the local log are admitted, or the members of a membership lower bound that it
+ * lacks. So are those that a peer with a newer log names, since a controller whose addition this
+ * one has missed may be the only one that can lead.
  *
  * <p>A revoked controller is never admitted or believed. That needs no log or membership record, so
  * it also holds on an empty host, and on one that has missed the removal.
@@ -51,15 +51,16 @@ public final class MemberFilter {
 
   private boolean mayHaveBeenAdded(int id, Announcement announcement) {
     return !replica.options().revokedIds().contains(id)
-        && (acceptsRemoved || !replica.floor().isRemoved(id))
+        && (acceptsRemoved || !replica.lowerBound().isRemoved(id))
         && mayHaveHeldLog(id, announcement)
-        && replica.floor().acceptsMemberProof(id, announcement.getMemberSecretProof());
+        && replica.lowerBound().acceptsMemberProof(id, announcement.getMemberSecretProof());
   }
 
   /** Returns false if {@code announcement} lacks the proof of a log secret that is known here. */
   boolean mayHaveHeldLog(int id, Announcement announcement) {
-    MembershipFloor floor = replica.floor();
-    return !floor.hasSecret() || announcement.getSecretProof() == floor.computeSecretProof(id);
+    MembershipLowerBound lowerBound = replica.lowerBound();
+    return !lowerBound.hasSecret()
+        || announcement.getSecretProof() == lowerBound.computeSecretProof(id);
   }
 
   /** Returns the controllers that are admitted without the report of a peer. */
@@ -72,7 +73,7 @@ public final class MemberFilter {
    * {@code leaderId}, or 0, stays admitted after its removal, until it has named its successor.
    */
   void updateIds(Map<Integer, Announcement> announcementsById, int leaderId) {
-    List<MemberRecord> members = replica.floor().getMembership().getMembersList();
+    List<MemberRecord> members = replica.lowerBound().getMembership().getMembersList();
     long reachableCount =
         members.stream()
             .map(MemberRecord::getId)
@@ -80,9 +81,9 @@ public final class MemberFilter {
             .count();
     // A controller that is catching up may have no secret to check yet, and cannot lead a fork.
     acceptsRemoved =
-        replica.containsFloor()
+        replica.containsLowerBound()
             || (reachableCount < QuorumRules.getMajority(members.size())
-                && !replica.confirmation().isDiscovering());
+                && !replica.recoveryState().isDiscovering());
     replicaIds = collectReplicaIds();
     BitSet ids = (BitSet) replicaIds.clone();
     ids.set(leaderId);
@@ -96,25 +97,25 @@ public final class MemberFilter {
   }
 
   private boolean hasNewerLog(Announcement announcement) {
-    MembershipFloor floor = replica.floor();
+    MembershipLowerBound lowerBound = replica.lowerBound();
     return LogPositions.isAfter(announcement.getLastEntry(), replica.log().getLastPosition())
-        && floor.isReachedBy(announcement.getLastEntry())
-        && floor.isReachedBy(announcement.getMembership().getPosition());
+        && lowerBound.isReachedBy(announcement.getLastEntry())
+        && lowerBound.isReachedBy(announcement.getMembership().getPosition());
   }
 
   private BitSet collectReplicaIds() {
-    MembershipFloor floor = replica.floor();
+    MembershipLowerBound lowerBound = replica.lowerBound();
     BitSet ids = new BitSet();
-    if (replica.containsFloor()) {
+    if (replica.containsLowerBound()) {
       long commitIndex =
-          Math.max(floor.getPosition().getIndex(), replica.commitTracker().getCommitIndex());
+          Math.max(lowerBound.getPosition().getIndex(), replica.commitTracker().getCommitIndex());
       // A leader appends a secret only after the departures before it are committed.
-      long secretIndex = floor.getMembership().getMemberSecret().getPosition().getIndex();
+      long secretIndex = lowerBound.getMembership().getMemberSecret().getPosition().getIndex();
       replica.configurations().getReplicas(Math.max(commitIndex, secretIndex)).stream()
           .map(Member::id)
           .forEach(ids::set);
     } else {
-      floor.getMembership().getMembersList().forEach(member -> ids.set(member.getId()));
+      lowerBound.getMembership().getMembersList().forEach(member -> ids.set(member.getId()));
     }
     if (ids.isEmpty()) {
       replica.options().members().stream().map(Member::id).forEach(ids::set);

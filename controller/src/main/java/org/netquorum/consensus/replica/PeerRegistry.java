@@ -97,7 +97,7 @@ public final class PeerRegistry {
     if (incarnation != peer.status.getIncarnation() || tickCount >= peer.reachableUntilTick) {
       peer.announcement = Announcement.getDefaultInstance();
       dueIds.set(id);
-      if (!isReachable(id) && !filter.isAdmitted(id) && replica.floor().isRemoved(id)) {
+      if (!isReachable(id) && !filter.isAdmitted(id) && replica.lowerBound().isRemoved(id)) {
         LOGGER.warn(
             "{} runs although it was removed; its messages are ignored", Member.formatId(id));
       }
@@ -108,7 +108,7 @@ public final class PeerRegistry {
       peer.announcement = message.getAnnouncement();
       faultReporterIds.set(
           id, peer.announcement.getForkedIdsCount() + peer.announcement.getDuplicateIdsCount() > 0);
-      if (!hasSameFloor(peer)) {
+      if (!hasSameLowerBound(peer)) {
         dueIds.set(id);
       }
     }
@@ -121,7 +121,10 @@ public final class PeerRegistry {
     return !forked && filter.canReportMembers(id, message.getAnnouncement());
   }
 
-  /** Applies changes of the log, the vote floor and the announcements to the admitted members. */
+  /**
+   * Applies changes of the log, the membership lower bound and the announcements to the admitted
+   * members.
+   */
   public void updateFilter(int leaderId) {
     Map<Integer, Announcement> announcementsById = new TreeMap<>();
     for (int id = 1; id < peers.length; id++) {
@@ -145,17 +148,17 @@ public final class PeerRegistry {
       previousMembers = members;
     }
     replica
-        .confirmation()
+        .recoveryState()
         .setReachableIds(
             members.stream()
                 .map(Member::id)
                 .filter(id -> replica.health().isAlive(id) && !hasForkedProcess(id))
                 .toList());
     // This controller is then about to stop, and no peer may have noticed the fork yet.
-    boolean contradictsFloor = replica.contradictsFloor();
+    boolean contradictsLowerBound = replica.contradictsLowerBound();
     for (Member member :
-        MemberCodec.mergeMembers(List.of(members, replica.floor().getRemovedMembers()))) {
-      if (contradictsFloor || (tickCount + member.id()) % Timing.ANNOUNCEMENT_TICKS == 0) {
+        MemberCodec.mergeMembers(List.of(members, replica.lowerBound().getRemovedMembers()))) {
+      if (contradictsLowerBound || (tickCount + member.id()) % Timing.ANNOUNCEMENT_TICKS == 0) {
         dueIds.set(member.id());
       }
     }
@@ -180,7 +183,7 @@ public final class PeerRegistry {
   }
 
   public ReplicaStatus getStatus(int id) {
-    return id == replica.getLocalId() ? replica.confirmation().getStatus() : peers[id].status;
+    return id == replica.getLocalId() ? replica.recoveryState().getStatus() : peers[id].status;
   }
 
   /** Returns the last announcement of the peer's current process, or the default instance. */
@@ -239,7 +242,7 @@ public final class PeerRegistry {
     Announcement announcement = message.getAnnouncement();
     return replica.contradictsHistory(message.getOrigin().getCommitted())
         || replica.contradictsHistory(announcement.getMembership().getPosition())
-        || announcement.getForkedIncarnation() == replica.confirmation().getIncarnation();
+        || announcement.getForkedIncarnation() == replica.recoveryState().getIncarnation();
   }
 
   /** Raises the alarm, and ignores the peer's current process from now on. */
@@ -271,22 +274,25 @@ public final class PeerRegistry {
     return forkedIds.get(id) && peers[id].forkedIncarnation == peers[id].status.getIncarnation();
   }
 
-  private boolean hasSameFloor(Peer peer) {
-    return peer.announcement.getMembership().getPosition().equals(replica.floor().getPosition());
+  private boolean hasSameLowerBound(Peer peer) {
+    return peer.announcement
+        .getMembership()
+        .getPosition()
+        .equals(replica.lowerBound().getPosition());
   }
 
   private void sendAnnouncement(int id) {
-    CommittedMembership membership = replica.floor().getMembership();
+    CommittedMembership membership = replica.lowerBound().getMembership();
     Announcement.Builder announcement =
         Announcement.newBuilder()
             .setMembership(
-                hasSameFloor(peers[id])
+                hasSameLowerBound(peers[id])
                     ? membership.toBuilder().clearMembers().clearRemovedMembers().build()
                     : membership)
-            .setSecretProof(replica.floor().computeSecretProof(replica.getLocalId()))
-            .setLacksMembership(!replica.containsFloor())
+            .setSecretProof(replica.lowerBound().computeSecretProof(replica.getLocalId()))
+            .setLacksMembership(!replica.containsLowerBound())
             .setForkedIncarnation(
-                replica.contradictsFloor()
+                replica.contradictsLowerBound()
                     ? peers[id].status.getIncarnation()
                     : peers[id].forkedIncarnation);
     announcement.setMemberSecretProof(
@@ -315,7 +321,7 @@ public final class PeerRegistry {
               .setControllerId(replica.getLocalId())
               .setStatus(
                   ReplicaStatus.newBuilder()
-                      .setIncarnation(replica.confirmation().getIncarnation()));
+                      .setIncarnation(replica.recoveryState().getIncarnation()));
       replica
           .channel()
           .send(

@@ -7,7 +7,7 @@ import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.configuration.ConfigurationHistory;
 import org.netquorum.consensus.configuration.IncarnationTable;
-import org.netquorum.consensus.configuration.MembershipFloor;
+import org.netquorum.consensus.configuration.MembershipLowerBound;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LocalLog;
 import org.netquorum.consensus.log.LogStorage;
@@ -32,9 +32,9 @@ public record Replica(
     ConfigurationHistory configurations,
     KeyIndex keys,
     IncarnationTable incarnations,
-    MembershipFloor floor,
+    MembershipLowerBound lowerBound,
     CandidateOrder candidates,
-    Confirmation confirmation,
+    RecoveryState recoveryState,
     CommitTracker commitTracker,
     ReadLease lease,
     BatchExtension batchExtension,
@@ -53,9 +53,10 @@ public record Replica(
     var configurations = new ConfigurationHistory();
     var keys = new KeyIndex(options.limits().keyBucketCount());
     var incarnations = new IncarnationTable();
-    var confirmation =
-        new Confirmation(options.localId(), incarnation, scheduler, storage, records, incarnations);
-    var log = new LocalLog(storage, List.of(configurations, keys, confirmation, incarnations));
+    var recoveryState =
+        new RecoveryState(
+            options.localId(), incarnation, scheduler, storage, records, incarnations);
+    var log = new LocalLog(storage, List.of(configurations, keys, recoveryState, incarnations));
     var batchExtension = new BatchExtension(scheduler.getNanos());
     return new Replica(
         options,
@@ -68,10 +69,10 @@ public record Replica(
         configurations,
         keys,
         incarnations,
-        new MembershipFloor(records),
+        new MembershipLowerBound(records),
         new CandidateOrder(),
-        confirmation,
-        new CommitTracker(scheduler, state, log, confirmation, options.limits()),
+        recoveryState,
+        new CommitTracker(scheduler, state, log, recoveryState, options.limits()),
         new ReadLease(options.localId(), incarnation, scheduler),
         batchExtension,
         new BlockChannel(scheduler, batchExtension),
@@ -127,15 +128,15 @@ public record Replica(
    * Returns whether this boot is confirmed and has delivered everything committed before it began.
    */
   public boolean hasCaughtUp() {
-    long entryIndex = confirmation.getEntryIndex();
-    return confirmation.isConfirmed()
+    long entryIndex = recoveryState.getEntryIndex();
+    return recoveryState.isConfirmed()
         && entryIndex > 0
         && commitTracker.getDeliveredIndex() >= entryIndex;
   }
 
   /** Returns whether the local log has the newest membership that is known to be committed. */
-  public boolean containsFloor() {
-    return log.containsEntry(floor.getPosition());
+  public boolean containsLowerBound() {
+    return log.containsEntry(lowerBound.getPosition());
   }
 
   /**
@@ -143,8 +144,8 @@ public record Replica(
    * get a vote. An unconfirmed boot first lets its peers announce a newer membership.
    */
   public boolean canVoteFor(LogPosition lastEntry) {
-    return floor.isReachedBy(lastEntry)
-        && (confirmation.isConfirmed() || !confirmation.isDiscovering());
+    return lowerBound.isReachedBy(lastEntry)
+        && (recoveryState.isConfirmed() || !recoveryState.isDiscovering());
   }
 
   /** Returns whether no log can contain both {@code committed} and the local committed entries. */
@@ -158,8 +159,8 @@ public record Replica(
         || (committed.getTerm() == local.getTerm() && committed.getTermId() != local.getTermId());
   }
 
-  public boolean contradictsFloor() {
-    return contradictsHistory(floor.getPosition());
+  public boolean contradictsLowerBound() {
+    return contradictsHistory(lowerBound.getPosition());
   }
 
   /** Starts a message of the current term. */
@@ -175,13 +176,13 @@ public record Replica(
     boolean durable = log.isVoteDurable();
     return Ack.newBuilder()
         .setControllerId(getLocalId())
-        .setStatus(confirmation.getStatus())
+        .setStatus(recoveryState.getStatus())
         .setSentNanos(getNanos())
         .setRound(lease.getRound())
         .setVerifiedIndex(verifiedIndex)
         .setMatchIndex(durable ? Math.min(verifiedIndex, log.getDurableIndex()) : 0)
-        .setNeedsEntry(confirmation.getEntryIndex() == 0)
-        .setConfirmationIndex(confirmation.isConfirmed() ? 0 : confirmation.getEntryIndex());
+        .setNeedsEntry(recoveryState.getEntryIndex() == 0)
+        .setConfirmationIndex(recoveryState.isConfirmed() ? 0 : recoveryState.getEntryIndex());
   }
 
   public void send(int controllerId, PeerMessage.Builder message) {
@@ -209,7 +210,7 @@ public record Replica(
             Origin.newBuilder()
                 .setControllerId(getLocalId())
                 .setClusterVersion(configurations.getNewest().getClusterVersion())
-                .setStatus(confirmation.getStatus())
+                .setStatus(recoveryState.getStatus())
                 .setCommitted(log.getPosition(commitTracker.getCommitIndex())))
         .build()
         .toByteArray();

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.netquorum.consensus.StrongClasses;
 import org.netquorum.consensus.configuration.Configuration;
 import org.netquorum.consensus.replica.CommitTracker;
-import org.netquorum.consensus.replica.Confirmation;
+import org.netquorum.consensus.replica.RecoveryState;
 import org.netquorum.consensus.replica.Replica;
 import org.netquorum.consensus.wire.Ack;
 import org.netquorum.consensus.wire.ReplicaStatus;
@@ -102,7 +102,7 @@ public final class AckTable {
     boolean createdAfterBoot =
         ack.getConfirmationIndex() > 0 && ack.getConfirmationIndex() <= index;
     return ack.getMatchIndex() >= index && (isConfirmed(controllerId) || createdAfterBoot)
-        ? Confirmation.getParticipation(ack.getStatus())
+        ? RecoveryState.getParticipation(ack.getStatus())
         : Participation.ABSENT;
   }
 

@@ -28,21 +28,21 @@ public final class ForkResolver {
    * restart behind a partition does not revive an earlier one.
    */
   public static Optional<String> resolveFork(Replica replica, PeerRegistry peers) {
-    CommittedMembership newest = replica.floor().getMembership();
-    if (replica.contradictsFloor()) {
+    CommittedMembership newest = replica.lowerBound().getMembership();
+    if (replica.contradictsLowerBound()) {
       return Optional.of(describeMissingEntry(newest));
     }
-    if (replica.confirmation().isDiscovering()) {
+    if (replica.recoveryState().isDiscovering()) {
       return Optional.empty();
     }
     List<Integer> forkedIds = new ArrayList<>();
     for (int id : peers.listConflictingIds()) {
       CommittedMembership announced = peers.getAnnouncement(id).getMembership();
       boolean hasSameMembers =
-          announced.getPosition().equals(replica.floor().getPosition())
+          announced.getPosition().equals(replica.lowerBound().getPosition())
               || announced
                   .getMembersList()
-                  .equals(replica.floor().getMembership().getMembersList());
+                  .equals(replica.lowerBound().getMembership().getMembersList());
       if (announced.getMembersCount() > 0
           && LogPositions.isAfter(announced.getPosition(), newest.getPosition())) {
         newest = announced;
@@ -51,9 +51,9 @@ public final class ForkResolver {
         forkedIds.add(id);
       }
     }
-    if (!newest.getMembersList().equals(replica.floor().getMembership().getMembersList())) {
+    if (!newest.getMembersList().equals(replica.lowerBound().getMembership().getMembersList())) {
       // The next tick counts among the new members, if this history contains them too.
-      replica.floor().raiseTo(newest);
+      replica.lowerBound().raiseTo(newest);
       return replica.log().containsEntry(newest.getPosition())
           ? Optional.empty()
           : Optional.of(describeMissingEntry(newest));
@@ -63,8 +63,8 @@ public final class ForkResolver {
         newest.getMembersList().stream()
             .map(MemberRecord::getId)
             .filter(peers::isAgreeing)
-            .filter(
-                id -> replica.containsFloor() || !peers.getAnnouncement(id).getLacksMembership())
+            .filter(id ->
+                replica.containsLowerBound() || !peers.getAnnouncement(id).getLacksMembership())
             .count();
     if (forkedIds.isEmpty() || agreeingCount >= QuorumRules.getMajority(newest.getMembersCount())) {
       return Optional.empty();

@@ -47,15 +47,15 @@ final class RestorationRules {
     if (change.getRenewedPathRevision() == 0) {
       decideChange(pending, change.getCandidatesList());
     } else {
-      decideRenewal(pending, change);
+      decideReinstall(pending, change);
     }
   }
 
   /** A path that is newer than the inventory counts as valid in it, so it is checked again. */
-  private void decideRenewal(PendingProposal pending, Restore.Change change) {
+  private void decideReinstall(PendingProposal pending, Restore.Change change) {
     ReservationRecord record = state.getRecord(change.getSlot());
     long pathRevision = change.getRenewedPathRevision();
-    List<Leg> legs = record == null ? List.of() : record.listRenewableLegs(pathRevision);
+    List<Leg> legs = record == null ? List.of() : record.listReinstallableLegs(pathRevision);
     if (record != null
         && !legs.isEmpty()
         && legs.stream()
@@ -63,7 +63,8 @@ final class RestorationRules {
             .allMatch(
                 leg -> pathRules.isValidPath(leg.paths().getLast().links(), record.demand()))) {
       log.addKey(ReservationKeys.hashId(record.id()));
-      legs.forEach(leg -> log.getWriter().addRenewPath(record.slot(), leg.role(), pathRevision));
+      legs.forEach(
+          leg -> log.getWriter().addReinstallPath(record.slot(), leg.role(), pathRevision));
       log.endDecision(DecisionCause.SWITCH_FAULT, pending);
     }
   }

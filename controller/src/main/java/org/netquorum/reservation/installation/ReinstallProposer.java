@@ -56,13 +56,13 @@ public final class ReinstallProposer implements MissingRuleListener {
    * An unconfirmed standby path must not delay the reinstall of the primary one, nor the reverse.
    */
   private static boolean canReinstall(ReservationRecord record, long pathRevision) {
-    return record.listRenewableLegs(pathRevision).stream()
+    return record.listReinstallableLegs(pathRevision).stream()
         .anyMatch(leg -> record.isPathConfirmed(leg.role().isStandby()));
   }
 
   private boolean isApplicable(Reinstall reinstall) {
     ReservationRecord record = state.getRecord(reinstall.slot());
-    return record != null && !record.listRenewableLegs(reinstall.pathRevision()).isEmpty();
+    return record != null && !record.listReinstallableLegs(reinstall.pathRevision()).isEmpty();
   }
 
   private void proposeQueued() {

@@ -178,7 +178,7 @@ public final class BlockReader {
         slot = readInt();
         endSlot = readInt();
       }
-      case CONFIRM, TRUNCATE_PATH, RENEW_PATH -> {
+      case CONFIRM, TRUNCATE_PATH, REINSTALL_PATH -> {
         slot = readInt();
         readRole();
         revision = readSequence();

@@ -274,8 +274,8 @@ public final class BlockWriter {
   }
 
   /** Makes a booked path of an active leg its current one, at a new, unconfirmed revision. */
-  public void addRenewPath(int slot, LegRole role, long pathRevision) {
-    startLegOperation(Operation.RENEW_PATH, slot, role);
+  public void addReinstallPath(int slot, LegRole role, long pathRevision) {
+    startLegOperation(Operation.REINSTALL_PATH, slot, role);
     writeSequence(pathRevision);
   }
 

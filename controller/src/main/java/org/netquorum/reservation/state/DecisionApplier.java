@@ -119,7 +119,8 @@ final class DecisionApplier {
         case INVENTORY_CHUNK -> applyChunk(reader);
         case TRUNCATE_PATH ->
             truncatePath(reader.getSlot(), reader.getRole(), reader.getRevision());
-        case RENEW_PATH -> renewPath(reader.getSlot(), reader.getRole(), reader.getRevision());
+        case REINSTALL_PATH ->
+            reinstallPath(reader.getSlot(), reader.getRole(), reader.getRevision());
         case LEARN_LIMIT ->
             store.getBookings().getTables().setLearnedLimit(reader.decodeLearnedLimit());
         case SET_GATES -> setGates(GateCodec.decodeGates(reader.decodeGates()));
@@ -374,7 +375,7 @@ final class DecisionApplier {
     publishChange(slot, before, after);
   }
 
-  private void renewPath(int slot, LegRole role, long pathRevision) {
+  private void reinstallPath(int slot, LegRole role, long pathRevision) {
     loadRecord(slot);
     int path = after.findPath(role, pathRevision);
     if (!after.isLegActive(role)

@@ -21,7 +21,7 @@ public enum Operation {
   LOST_LABELS,
   /** Only logs of release 0.3.0 have it. */
   TRUNCATE_PATH,
-  RENEW_PATH,
+  REINSTALL_PATH,
   CLOSE_NOTICES,
   SET_DOWN_REASON,
   MEMORY_ENTRY,

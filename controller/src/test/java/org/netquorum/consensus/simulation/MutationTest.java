@@ -87,10 +87,10 @@ class MutationTest {
           ~ replica.log().getTermAt(index) == replica.log().getCurrentTerm() ~ true \
           ~ ResizingScenarioTest.copiesOfAnEarlierTermsEntryDoNotCommitIt ~ CommittedLogAgreement|LinearizableRegisters|reports a fork
           count an unconfirmed vote ~ core/CandidateRole \
-          ~ Confirmation.getParticipation(status) ~ Participation.CONFIRMED \
+          ~ RecoveryState.getParticipation(status) ~ Participation.CONFIRMED \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ but was: <true>
           answer reads while unconfirmed ~ read/QuorumReader \
-          ~ if (!replica.confirmation().isConfirmed()) ~ if (false) \
+          ~ if (!replica.recoveryState().isConfirmed()) ~ if (false) \
           ~ DiskScenarioTest.restoredBackupNeitherVotesNorAnswersForTheWriteItLost ~ LinearizableRegisters
           count a vote that is older than its voter ~ core/CandidateRole \
           ~ || bootedBefore ~ || true \
@@ -110,19 +110,19 @@ class MutationTest {
           judge a rejection by its hint ~ replication/Replicator \
           ~ rejection.getRound(), nextIndex ~ rejection.getRound(), hintIndex + 1 \
           ~ ReplicationScenarioTest.followerWhoseTermsAlternateWithTheLeadersCatchesUp ~ timed out
-          resume a log without a recorded entry ~ replica/Confirmation \
+          resume a log without a recorded entry ~ replica/RecoveryState \
           ~ LogPositions.isAfter(previous.getDurable(), log.getLastPosition()) ~ false \
           ~ RestartScenarioTest.diskWithoutARecordedEntryStaysUnconfirmedAcrossRestarts ~ a leader was elected
-          resume a log without the recorded vote ~ replica/Confirmation \
+          resume a log without the recorded vote ~ replica/RecoveryState \
           ~ hasLostVote(log.getVote(), previous) ~ false \
           ~ RestartScenarioTest.diskWithoutTheRecordedVoteIsUnconfirmed ~ but was: <true>
-          resume the record of an unconfirmed boot ~ replica/Confirmation \
+          resume the record of an unconfirmed boot ~ replica/RecoveryState \
           ~ previous.getStatus().getConfirmed() ~ previous.hasStatus() \
           ~ RestartScenarioTest.recordOfAnUnconfirmedBootDoesNotCount ~ but was: <true>
-          forget a rollback at the next restart ~ replica/Confirmation \
+          forget a rollback at the next restart ~ replica/RecoveryState \
           ~ previous.getStatus().getDamaged() ~ false \
           ~ EarlierMembershipScenarioTest.runtimeRecordsSufficeIfTheMembershipRecordsAreRestoredToo ~ SingleLeader|a leader was elected
-          ignore the runtime record ~ replica/Confirmation \
+          ignore the runtime record ~ replica/RecoveryState \
           ~ previous.getStatus().getConfirmed() ~ false \
           ~ SimulationTest.fixedSeedsKeepEveryInvariantAndRecover ~ RecordedPromises
           acknowledge before the record is written ~ log/LocalLog \
@@ -140,23 +140,23 @@ class MutationTest {
           be ready without an entry of this boot ~ replica/Replica \
           ~ && entryIndex > 0 ~ && true \
           ~ RestartScenarioTest.restartedProcessIsNotReadyBeforeItHasCaughtUp ~ but was: <false>
-          ignore the membership record ~ configuration/MembershipFloor \
+          ignore the membership record ~ configuration/MembershipLowerBound \
           ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
           ~ EarlierMembershipScenarioTest.restoredFoundersElectNoLeaderBehindAPartition ~ SingleLeader|a leader was elected
-          ignore the membership record, under random faults ~ configuration/MembershipFloor \
+          ignore the membership record, under random faults ~ configuration/MembershipLowerBound \
           ~ records.getMembership() ~ CommittedMembership.getDefaultInstance() \
           ~ SimulationTest.rollbacksAcrossMembershipChangesKeepEveryInvariant ~ NoFalseAlarms|SingleLeader|CommittedLogAgreement|RegisterMachine
-          vote below the floor ~ replica/Replica \
-          ~ floor.isReachedBy(lastEntry) ~ true \
+          vote below the lower bound ~ replica/Replica \
+          ~ lowerBound.isReachedBy(lastEntry) ~ true \
           ~ EarlierMembershipScenarioTest.candidateThatMissedTheChangeGetsNoVote ~ SingleLeader|a leader was elected
-          follow a leader below the floor ~ core/ConsensusCore \
-          ~ roles.advanceTerm(replica.floor().getPosition().getTerm()); ~ ; \
+          follow a leader below the lower bound ~ core/ConsensusCore \
+          ~ roles.advanceTerm(replica.lowerBound().getPosition().getTerm()); ~ ; \
           ~ EarlierMembershipScenarioTest.pausedLeaderThatMissedTheChangeCommitsNothing ~ CommittedLogAgreement|RegisterMachine|LinearizableRegisters
           ignore an announced membership ~ core/ConsensusCore \
-          ~ replica.floor().raiseTo(message.getAnnouncement().getMembership()); ~ ; \
+          ~ replica.lowerBound().raiseTo(message.getAnnouncement().getMembership()); ~ ; \
           ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ a leader was elected
           elect before peers can announce ~ replica/Replica \
-          ~ !confirmation.isDiscovering() ~ true \
+          ~ !recoveryState.isDiscovering() ~ true \
           ~ EarlierMembershipScenarioTest.unconfirmedQuorumWithoutRecordsWaitsForAPeerThatDialsLate ~ CommittedLogAgreement
           let two processes act as one member ~ configuration/IncarnationTable \
           ~ return status.getConfirmed() ~ return false \
@@ -186,7 +186,7 @@ class MutationTest {
           ~ !replica.incarnations().isReplaced(controllerId, status) ~ true \
           ~ DuplicateProcessScenarioTest.relayedAckOfAReplacedProcessIsNotCounted ~ but was: <true>
           keep the record of a replaced process ~ core/ConsensusCore \
-          ~ replica.confirmation().revoke(); ~ ; \
+          ~ replica.recoveryState().revoke(); ~ ; \
           ~ DuplicateProcessScenarioTest.runtimeRecordOfAReplacedHostDoesNotCount ~ the record was used again
           read from a replaced process ~ read/ReadRound \
           ~ replacements.addAll(reply.getIncarnationsList()); ~ ; \
@@ -194,16 +194,16 @@ class MutationTest {
           read from half without a lease ~ read/ReadRound \
           ~ this::hasReply, QuorumRules::getMajority ~ this::hasReply, n -> (n + 1) / 2 \
           ~ DuplicateProcessScenarioTest.halfOfTheMembersAnswerNoReadWithoutALease ~ LinearizableRegisters
-          confirm during the lease of the predecessor ~ replica/Confirmation \
+          confirm during the lease of the predecessor ~ replica/RecoveryState \
           ~ tickCount < leaseExpiryTick ~ false \
           ~ DuplicateProcessScenarioTest.cloneCountsTowardTheWriteQuorumOnlyAfterTheLeaseOfTheOriginal ~ LinearizableRegisters
           let a dead boot replace its successor ~ core/LeaderRole \
           ~ ack.getVerifiedIndex() >= replacementIndex ~ true \
           ~ DuplicateProcessScenarioTest.delayedAckOfADeadBootDoesNotReplaceItsSuccessor ~ NoFalseAlarms
-          order a boot by its own entry ~ replica/Confirmation \
+          order a boot by its own entry ~ replica/RecoveryState \
           ~ replaced ? entryPosition : commitPosition ~ entryPosition \
           ~ DuplicateProcessScenarioTest.uncommittedSecondEntryOfABootDoesNotReplaceThatBoot ~ NoFalseAlarms
-          order a replaced boot after its replacement ~ replica/Confirmation \
+          order a replaced boot after its replacement ~ replica/RecoveryState \
           ~ replaced ? entryPosition : commitPosition ~ commitPosition \
           ~ DuplicateProcessScenarioTest.bootThatIsConfirmedAfterItsReplacementAnswersNoReadAndExits ~ a replaced process answered
           stop a replaced boot only after its next message ~ core/ConsensusCore \
@@ -222,7 +222,7 @@ class MutationTest {
           ~ agreeingCount >= ~ true || 0 > \
           ~ RepeatedTermScenarioTest.controllerThatCommittedTheFirstHistoryStops ~ did not exit
           forget the membership of the other side ~ replication/ForkResolver \
-          ~ replica.floor().raiseTo(newest); ~ ; \
+          ~ replica.lowerBound().raiseTo(newest); ~ ; \
           ~ ForkScenarioTest.stoppedSideStaysStoppedBehindAPartitionAndRejoinsWithEmptyDisks ~ a leader was elected
           """)
   void protocolBugIsCaught(

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.ConsensusOptions;
-import org.netquorum.consensus.configuration.MembershipFloor;
+import org.netquorum.consensus.configuration.MembershipLowerBound;
 import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.consensus.wire.AdminRequest;
 import org.netquorum.consensus.wire.Announcement;
@@ -415,7 +415,7 @@ class RemovedMemberScenarioTest {
             .changeMembers(scenario.cluster.getSettings().createMembers(listIds(1, 5))),
         Reason.NO_QUORUM);
     scenario.runFor(300);
-    assertTrue(new MembershipFloor(scenario.getController(4).getRecords()).hasSecret());
+    assertTrue(new MembershipLowerBound(scenario.getController(4).getRecords()).hasSecret());
   }
 
   /** The configuration files of the founders name only the founders. */
@@ -453,7 +453,7 @@ class RemovedMemberScenarioTest {
     forged
         .getAnnouncementBuilder()
         .setSecretProof(
-            new MembershipFloor(scenario.getController(4).getRecords()).computeSecretProof(4));
+            new MembershipLowerBound(scenario.getController(4).getRecords()).computeSecretProof(4));
     ByteString memberSecret =
         scenario.getController(4).getRecords().getMembership().getMemberSecret().getValueBytes();
     if (!memberSecret.isEmpty()) {

@@ -122,7 +122,7 @@ class BlockFormatTest {
     writer.addRestorationResult(2, 7, 100, Outcome.CONFLICT);
     writer.addLowerBooking(7, LegRole.FORWARD_PRIMARY, 11);
     writer.addLostLabels(LostLabels.newBuilder().setLast(true).build());
-    writer.addRenewPath(7, LegRole.FORWARD_PRIMARY, 100);
+    writer.addReinstallPath(7, LegRole.FORWARD_PRIMARY, 100);
     writer.addCloseNotices();
     writer.addSetDownReason(8, DownReason.NO_CAPACITY);
     writer.addMemoryEntry(7, 1, Outcome.NO_CAPACITY);

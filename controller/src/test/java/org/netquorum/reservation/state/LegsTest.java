@@ -233,10 +233,10 @@ class LegsTest {
   }
 
   @Test
-  void renewalChangesOnlyThePathOfItsLeg() {
+  void reinstallChangesOnlyThePathOfItsLeg() {
     createFourLegs();
     long pathRevision = state.getLastSequence();
-    writer.addRenewPath(0, REVERSE_PRIMARY, pathRevision);
+    writer.addReinstallPath(0, REVERSE_PRIMARY, pathRevision);
     long revision = fixture.applyDecision();
     assertEquals(
         List.of(pathRevision, revision, pathRevision, pathRevision),

@@ -187,7 +187,7 @@ class SharedRulesTest {
       fixture.applyDecision();
     } else if (choice == 7 && record.getCurrentPath() != null) {
       long pathRevision = record.paths().getFirst().revision();
-      fixture.writer.addRenewPath(record.slot(), FORWARD_PRIMARY, pathRevision);
+      fixture.writer.addReinstallPath(record.slot(), FORWARD_PRIMARY, pathRevision);
       fixture.applyDecision();
     } else if (!record.isConfirmed()) {
       confirmRecord(record.slot());

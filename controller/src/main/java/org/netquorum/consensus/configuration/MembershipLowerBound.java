@@ -15,13 +15,13 @@ import org.netquorum.model.Member;
  * a peer. A log that ends before its entry may name earlier members, whose quorums need not
  * intersect the current ones, so such a log gets no vote.
  */
-public final class MembershipFloor {
+public final class MembershipLowerBound {
   private final HostRecords records;
   private final boolean wasMissing;
   private CommittedMembership membership;
   private int pendingWriteCount;
 
-  public MembershipFloor(HostRecords records) {
+  public MembershipLowerBound(HostRecords records) {
     this.records = records;
     membership = records.getMembership();
     wasMissing = membership.getMembersCount() == 0;

@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * unconfirmed until it durably holds a committed entry that names its incarnation. That entry
  * follows everything that an earlier incarnation can have acknowledged.
  */
-public final class Confirmation implements EntryObserver {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Confirmation.class);
+public final class RecoveryState implements EntryObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryState.class);
   private static final long ACCEPTANCE_NANOS = 10_000 * Timing.MILLISECOND;
 
   private final int localId;
@@ -58,7 +58,7 @@ public final class Confirmation implements EntryObserver {
   private final Set<Integer> awaitedIds = new TreeSet<>();
 
   /** This observer must see each entry before {@code incarnations} does. */
-  public Confirmation(
+  public RecoveryState(
       int localId,
       long incarnation,
       Scheduler scheduler,
