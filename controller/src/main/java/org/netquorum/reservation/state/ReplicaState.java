@@ -238,11 +238,6 @@ public final class ReplicaState {
     return store.getBookings();
   }
 
-  /** Includes released records. */
-  public int getRecordCount() {
-    return store.getRecordCount();
-  }
-
   /** Returns the slot of the record with this id that is not released, or -1. */
   public int findSlot(String id) {
     return store.findSlot(id);
