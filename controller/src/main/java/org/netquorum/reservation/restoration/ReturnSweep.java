@@ -16,14 +16,18 @@ final class ReturnSweep {
 
   private static final int MIN_SLOTS_PER_CALL = 64;
 
-  /** The factor by which a sweep slows down while other work keeps the log busy. */
-  private static final int BUSY_SLOWDOWN = 8;
+  /**
+   * A sweep yields to a busy log until it is this many calls, or 14 s, behind. The delay and two
+   * sweeps then still end within the two minutes in which paths return.
+   */
+  private static final int MAX_SKIPPED_CALL_COUNT = 56;
 
   private static final int NO_SWEEP = -1;
 
   private boolean isRequested;
   private long dueNanos;
   private int nextSlot = NO_SWEEP;
+  private int skippedCallCount;
 
   /** A sweep will begin after this call, and pass over all slots. */
   void requestSweep(long nowNanos) {
@@ -45,9 +49,17 @@ final class ReturnSweep {
       }
       isRequested = false;
       nextSlot = 0;
+      skippedCallCount = 0;
     }
     int count = Math.max(MIN_SLOTS_PER_CALL, Math.ceilDiv(slotLimit, share.count() * CALL_COUNT));
-    count /= isLogBusy ? BUSY_SLOWDOWN : 1;
+    if (isLogBusy && skippedCallCount < MAX_SKIPPED_CALL_COUNT) {
+      skippedCallCount++;
+      return;
+    }
+    if (!isLogBusy && skippedCallCount > 0) {
+      skippedCallCount--;
+      count *= 2;
+    }
     int slot = share.findNextSlot(nextSlot);
     for (; slot < slotLimit && count > 0; slot += share.count(), count--) {
       onSelected.accept(slot);

@@ -3,30 +3,47 @@ package org.netquorum.reservation.restoration;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.BitSet;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReturnSweepTest {
   private static final int SLOT_COUNT = 96_000;
+  private static final int SLOTS_PER_SECOND = SLOT_COUNT / 30;
 
-  private static int countCallsOfSweep(boolean isLogBusy) {
-    var sweep = new ReturnSweep();
+  private final ReturnSweep sweep = new ReturnSweep();
+  private final BitSet selectedSlots = new BitSet();
+  private long nowNanos = ReturnSweep.DELAY_NANOS;
+
+  @BeforeEach
+  void requestSweep() {
     sweep.requestSweep(/* nowNanos= */ 0);
+  }
+
+  /** Returns the number of slots that the sweep has selected so far. */
+  private int runSweep(int durationSeconds, boolean isLogBusy) {
     var share = new FailureScanner.Share(/* rank= */ 0, /* count= */ 1);
-    var selectedSlots = new BitSet();
-    int callCount = 0;
-    for (; selectedSlots.cardinality() < SLOT_COUNT && callCount < SLOT_COUNT; callCount++) {
-      sweep.selectSlots(ReturnSweep.DELAY_NANOS, share, SLOT_COUNT, isLogBusy, selectedSlots::set);
+    long endNanos = nowNanos + durationSeconds * 1_000_000_000L;
+    for (; nowNanos < endNanos; nowNanos += Reoptimizer.PERIOD_NANOS) {
+      sweep.selectSlots(nowNanos, share, SLOT_COUNT, isLogBusy, selectedSlots::set);
     }
-    return callCount;
+    return selectedSlots.cardinality();
   }
 
   @Test
   void aSweepTakesThirtySeconds() {
-    assertEquals(30_000_000_000L, countCallsOfSweep(false) * Reoptimizer.PERIOD_NANOS);
+    assertEquals(SLOT_COUNT / 2, runSweep(15, /* isLogBusy= */ false));
+    assertEquals(SLOT_COUNT, runSweep(15, /* isLogBusy= */ false));
   }
 
   @Test
-  void aSweepYieldsToABusyLogButStillEnds() {
-    assertEquals(240_000_000_000L, countCallsOfSweep(true) * Reoptimizer.PERIOD_NANOS);
+  void aSweepYieldsToAPeakAndCatchesUpAfterIt() {
+    assertEquals(0, runSweep(10, /* isLogBusy= */ true));
+    assertEquals(25 * SLOTS_PER_SECOND, runSweep(15, /* isLogBusy= */ false));
+  }
+
+  @Test
+  void aLogThatStaysBusyDelaysASweepByFourteenSeconds() {
+    assertEquals(0, runSweep(14, /* isLogBusy= */ true));
+    assertEquals(SLOT_COUNT, runSweep(30, /* isLogBusy= */ true));
   }
 }
