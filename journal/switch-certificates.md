@@ -15,3 +15,15 @@ The file has hashes of keys, since an ECDSA signature (r, s) can be rewritten as
 otherwise a message costs one volatile read.
 
 `init` still writes the shared certificate: the documented scripts of earlier releases copy it, and an emulator process runs thousands of switches. The deployment guide no longer distributes it, so it is as exposed as the signing key beside it.
+
+## No shared key by default
+
+That argument failed for anyone who kept an old script: it went on copying one key to every switch, and nothing said so. `init` now writes no switch key.
+
+| Option | Verdict |
+|---|---|
+| Keep `switch/`, and refuse its certificate unless `config.json` allows it | Old scripts would succeed, and the switches then fail to connect. Existing clusters would need the opposite default |
+| An option of `init` | It could not be added to a cluster later, as for a load test |
+| **`switch-certificate issue --any-dpid`** | Chosen. An old script fails at its copy step, and needs one more line. Controllers are unchanged, so existing clusters are too |
+
+`local up --secure` issues one for its emulators.

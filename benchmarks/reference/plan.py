@@ -184,6 +184,7 @@ def prepare_directory(directory: pathlib.Path, hosts: list[Host], phases: list[P
     write_json(directory / "controllers.json",
                {"controllers": [{"host": host.address, "region": host.region} for host in plan.controllers.values()]})
     run_netquorum("init", directory / "controllers.json", "--directory", directory)
+    run_netquorum("switch-certificate", "issue", directory / "switch", "--any-dpid", "--directory", directory)
     # The directory is copied to every host, and none needs the signing keys.
     shutil.rmtree(directory / "authority")
     write_json(directory / "cluster.json", {

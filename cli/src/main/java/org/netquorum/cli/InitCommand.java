@@ -88,8 +88,7 @@ final class InitCommand implements Callable<Integer> {
     }
     if (!add && !insecure) {
       output.printf(
-          "Switch credentials: run \"netquorum switch-certificate issue\" for each switch; emulators use %s%n",
-          directory.resolve("switch"));
+          "Switch credentials: run \"netquorum switch-certificate issue\" for each switch; none are written yet%n");
       output.printf("Client tokens: %s%n", directory.resolve("client"));
       output.printf("Signing keys, to keep offline: %s%n", directory.resolve("authority"));
     }

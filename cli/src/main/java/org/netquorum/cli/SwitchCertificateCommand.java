@@ -2,7 +2,7 @@ package org.netquorum.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.netquorum.init.SwitchCredentials;
@@ -32,16 +32,28 @@ final class SwitchCertificateCommand {
 
     @Option(
         names = "--dpid",
-        required = true,
         split = ",",
         paramLabel = "N",
         converter = UnsignedLongConverter.class,
         description = "In decimal. The bridges of one Open vSwitch share a certificate; list all.")
-    private List<Long> dpids;
+    private List<Long> dpids = new ArrayList<>();
+
+    @Option(
+        names = "--any-dpid",
+        description =
+            "Binds it to no dpid, for emulators. Whoever holds the key can impersonate every switch.")
+    private boolean allowsAnyDpid;
 
     @Override
-    public Integer call() throws IOException, GeneralSecurityException {
-      SwitchCredentials.issueCertificate(directory, dpids, output);
+    public Integer call() throws IOException {
+      if (allowsAnyDpid != dpids.isEmpty()) {
+        throw new IllegalArgumentException("exactly one of --dpid and --any-dpid is required");
+      }
+      if (allowsAnyDpid) {
+        SwitchCredentials.issueSharedCertificate(directory, output);
+      } else {
+        SwitchCredentials.issueCertificate(directory, dpids, output);
+      }
       spec.commandLine()
           .getOut()
           .printf("Copy %s to the switch, and keep certificate.pem to revoke it.%n", output)

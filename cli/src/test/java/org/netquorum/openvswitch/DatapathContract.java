@@ -47,6 +47,7 @@ import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.NetquorumException;
 import org.netquorum.init.ClusterInitializer;
+import org.netquorum.init.SwitchCredentials;
 import org.netquorum.local.LocalCluster;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
@@ -106,6 +107,11 @@ abstract class DatapathContract {
     boolean usesTls = datapath == Datapath.KERNEL;
     Path clusterDirectory = directory.resolve("cluster");
     List<Path> configFiles = ClusterInitializer.initialize(clusterDirectory, members, usesTls);
+    if (usesTls) {
+      // One test lets s3 claim the dpid of s1.
+      SwitchCredentials.issueSharedCertificate(
+          clusterDirectory, clusterDirectory.resolve("switch"));
+    }
     for (Member member : members) {
       String launcher = System.getProperty("netquorum.home") + "/bin/netquorum";
       controllers.add(

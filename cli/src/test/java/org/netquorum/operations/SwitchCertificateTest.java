@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,6 +57,13 @@ class SwitchCertificateTest {
       startEmulator(cluster, members.getFirst(), "renewed");
       waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 3);
 
+      cluster.killProcesses(List.of("e1"));
+      runIssue("shared").assertFailure("exactly one of --dpid and --any-dpid");
+      runIssue("shared", "--any-dpid", "--dpid=1").assertFailure("exactly one of");
+      runIssue("shared", "--any-dpid").assertSuccess();
+      startEmulator(cluster, members.getFirst(), "shared");
+      waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 5);
+
       revokeCertificate("renewed/authority.pem").assertFailure("not of a switch");
       cluster.initializeControllers(TestMembers.createMembers(1, "east"), "--add");
       assertEquals(1, Files.readAllLines(directory.resolve("c2/revoked-switches.txt")).size());
@@ -63,13 +71,14 @@ class SwitchCertificateTest {
   }
 
   private void issueCertificate(String name, String dpids) {
-    runCommand(
-            "switch-certificate",
-            "issue",
-            directory.resolve(name),
-            "--directory=" + directory,
-            "--dpid=" + dpids)
-        .assertSuccess();
+    runIssue(name, "--dpid=" + dpids).assertSuccess();
+  }
+
+  private CommandResult runIssue(String name, String... options) {
+    Stream<Object> arguments =
+        Stream.of(
+            "switch-certificate", "issue", directory.resolve(name), "--directory=" + directory);
+    return runCommand(Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
   private CommandResult revokeCertificate(String fileName) {

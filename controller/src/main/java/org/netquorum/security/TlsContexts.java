@@ -31,7 +31,10 @@ public final class TlsContexts {
     return createMutualServer(credentials, credentials.switchAuthorityCertificate());
   }
 
-  /** Returns the context of a switch, from the {@code switch} directory that init writes. */
+  /**
+   * Returns the context of a switch, from the directory that {@code switch-certificate issue}
+   * writes.
+   */
   public static SslContext createSwitchClient(Path directory) throws IOException {
     return createClient(
         directory.resolve(PemFiles.CERTIFICATE),

@@ -21,7 +21,8 @@ import org.netquorum.config.JsonFiles;
  * @param wanFile the round-trip times that are added between regions, or null
  * @param authorityFile the PEM certificate of the cluster's authority, or null without TLS
  * @param tokenFile a file that contains one API token, or null without tokens
- * @param switchDirectory the switch credentials that {@code init} writes, or null without TLS
+ * @param switchDirectory the switch credentials from {@code switch-certificate issue}, or null
+ *     without TLS
  */
 public record ClusterFile(
     List<ControllerEntry> controllers,

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.netquorum.config.ControllerConfig.Credentials;
@@ -19,7 +18,6 @@ import org.netquorum.security.TokenFile;
 /** Writes the credentials of a cluster below its init directory. */
 final class ClusterCredentials {
   static final String AUTHORITY_DIRECTORY = "authority";
-  static final String SWITCH_DIRECTORY = "switch";
   static final String CLIENT_DIRECTORY = "client";
 
   private static final String CONTROLLER_AUTHORITY = "controllers";
@@ -28,7 +26,7 @@ final class ClusterCredentials {
 
   private ClusterCredentials() {}
 
-  /** Creates the authorities, the switch certificate and the client tokens. */
+  /** Creates the authorities and the client tokens. */
   static void createShared(Path directory, String clusterId)
       throws IOException, GeneralSecurityException {
     Path authorities = PrivateFiles.createDirectory(directory.resolve(AUTHORITY_DIRECTORY));
@@ -36,14 +34,9 @@ final class ClusterCredentials {
         CertificateAuthority.create(
             "controllers of " + clusterId,
             PrivateFiles.createDirectory(authorities.resolve(CONTROLLER_AUTHORITY)));
-    CertificateAuthority switchAuthority =
-        CertificateAuthority.create(
-            "switches of " + clusterId,
-            PrivateFiles.createDirectory(authorities.resolve(SWITCH_AUTHORITY)));
-
-    Path switches = PrivateFiles.createDirectory(directory.resolve(SWITCH_DIRECTORY));
-    switchAuthority.issueCertificate("switch", List.of(), switches);
-    controllerAuthority.writeCertificate(switches.resolve(PemFiles.AUTHORITY));
+    CertificateAuthority.create(
+        "switches of " + clusterId,
+        PrivateFiles.createDirectory(authorities.resolve(SWITCH_AUTHORITY)));
 
     Path clients = PrivateFiles.createDirectory(directory.resolve(CLIENT_DIRECTORY));
     controllerAuthority.writeCertificate(clients.resolve(PemFiles.AUTHORITY));

@@ -48,7 +48,6 @@ public final class ClusterInitializer {
     validateMembers(members);
     checkRegionSpellings(members, members);
     requireAbsent(directory, ClusterCredentials.AUTHORITY_DIRECTORY);
-    requireAbsent(directory, ClusterCredentials.SWITCH_DIRECTORY);
     requireAbsent(directory, ClusterCredentials.CLIENT_DIRECTORY);
     for (Member member : members) {
       requireAbsent(directory, Member.formatId(member.id()));

@@ -23,14 +23,40 @@ public final class SwitchCredentials {
 
   /** Creates {@code output}, with the files that a host with the bridges {@code dpids} needs. */
   public static void issueCertificate(Path directory, List<Long> dpids, Path output)
-      throws IOException, GeneralSecurityException {
+      throws IOException {
+    if (dpids.isEmpty()) {
+      throw new IllegalArgumentException("dpids must not be empty");
+    }
+    writeCredentials(directory, dpids, output);
+  }
+
+  /**
+   * Like {@link #issueCertificate}, for a certificate that may claim any dpid. It lets one emulator
+   * run thousands of switches. No cluster has one by default, since whoever holds its key can stop
+   * the programming of every switch (journal/switch-certificates.md).
+   */
+  public static void issueSharedCertificate(Path directory, Path output) throws IOException {
+    writeCredentials(directory, List.of(), output);
+  }
+
+  private static void writeCredentials(Path directory, List<Long> dpids, Path output)
+      throws IOException {
     CertificateAuthority switchAuthority = ClusterCredentials.readSwitchAuthority(directory);
     CertificateAuthority controllerAuthority =
         ClusterCredentials.readControllerAuthority(directory);
     if (Files.exists(output)) {
       throw new InvalidFileException(output, "already exists");
     }
-    switchAuthority.issueSwitchCertificate(dpids, PrivateFiles.createDirectory(output));
+    PrivateFiles.createDirectory(output);
+    try {
+      if (dpids.isEmpty()) {
+        switchAuthority.issueCertificate("switch", List.of(), output);
+      } else {
+        switchAuthority.issueSwitchCertificate(dpids, output);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot create credentials in " + output + ": " + e.getMessage(), e);
+    }
     controllerAuthority.writeCertificate(output.resolve(PemFiles.AUTHORITY));
   }
 

@@ -22,6 +22,7 @@ import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.emulator.WanFile;
 import org.netquorum.init.ClusterInitializer;
+import org.netquorum.init.SwitchCredentials;
 import org.netquorum.model.Member;
 import org.netquorum.topologyfile.ImportDefaults;
 import org.netquorum.topologyfile.TopologyFile;
@@ -34,6 +35,7 @@ public final class LocalCluster {
 
   private static final int MAX_EMULATOR_COUNT = 1000;
   static final String HOST = "127.0.0.1";
+  private static final String SWITCH_DIRECTORY = "switch";
   private static final String TOPOLOGY_FILE = "emulated-topology.json";
   private static final String LOADED_TOPOLOGY_FILE = "loaded-topology";
   private static final String WAN_FILE = "region-delays.json";
@@ -301,6 +303,9 @@ public final class LocalCluster {
                     ports.takePort()))
             .toList();
     List<Path> configFiles = ClusterInitializer.initialize(directory, members, secure);
+    if (secure) {
+      SwitchCredentials.issueSharedCertificate(directory, directory.resolve(SWITCH_DIRECTORY));
+    }
     List<ControllerEntry> entries = new ArrayList<>();
     for (Member member : members) {
       entries.add(
@@ -324,7 +329,7 @@ public final class LocalCluster {
             getPathIf(options.wanFile != null, WAN_FILE),
             getPathIf(options.secure, "client/authority.pem"),
             getPathIf(options.secure, "client/operator.token"),
-            getPathIf(options.secure, "switch"))
+            getPathIf(options.secure, SWITCH_DIRECTORY))
         .write(directory);
   }
 

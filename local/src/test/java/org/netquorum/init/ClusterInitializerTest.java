@@ -180,6 +180,8 @@ class ClusterInitializerTest {
     SslContext peerServer = TlsContexts.createPeerServer(cluster.get(0));
     SslContext openflowServer = TlsContexts.createOpenflowServer(cluster.get(0));
     SslContext peer = TlsContexts.createPeerClient(cluster.get(1));
+    SwitchCredentials.issueCertificate(
+        directory.resolve("a"), List.of(1L), directory.resolve("a/switch"));
     SslContext switchClient = TlsContexts.createSwitchClient(directory.resolve("a/switch"));
 
     assertTrue(runHandshake(peer, peerServer));
@@ -223,6 +225,8 @@ class ClusterInitializerTest {
   @Test
   void keysAndTokensAreReadableOnlyByTheirOwner() throws IOException {
     createCluster("a");
+    assertFalse(Files.exists(directory.resolve("a/switch")), "init wrote a shared switch key");
+    SwitchCredentials.issueSharedCertificate(directory.resolve("a"), directory.resolve("a/switch"));
     try (Stream<Path> files = Files.walk(directory)) {
       List<Path> secrets =
           files.filter(file -> file.toString().matches(".*(private-key\\.pem|\\.token)")).toList();
