@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.netquorum.init.ClusterDescription;
 import org.netquorum.model.Member;
 
 /** Creates the members of clusters that tests start without {@link LocalCluster}. */
@@ -22,5 +23,19 @@ public final class TestMembers {
             new Member(
                 id, region, "127.0.0.1", ports.takePort(), ports.takePort(), ports.takePort()))
         .toList();
+  }
+
+  /** Returns the input of {@code init} for {@code members}. */
+  public static ClusterDescription describeCluster(List<Member> members) {
+    return new ClusterDescription(
+        members.stream()
+            .map(member ->
+                new ClusterDescription.Host(
+                    member.host(),
+                    member.region(),
+                    member.peerPort(),
+                    member.apiPort(),
+                    member.openflowPort()))
+            .toList());
   }
 }

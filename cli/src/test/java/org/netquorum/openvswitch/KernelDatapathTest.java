@@ -2,6 +2,7 @@ package org.netquorum.openvswitch;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.netquorum.model.Member;
 
@@ -16,6 +17,12 @@ class KernelDatapathTest extends ServiceContract {
 
   @Override
   List<String> createControlNetwork(String switchId, List<Member> members) throws IOException {
+    return connectGuest(testbed, directory, switchId, members);
+  }
+
+  /** Gives a switch the credentials in {@code directory}/cluster/switch, and a control network. */
+  static List<String> connectGuest(
+      Testbed testbed, Path directory, String switchId, List<Member> members) throws IOException {
     for (String name : List.of("private-key.pem", "certificate.pem", "authority.pem")) {
       String content = Files.readString(directory.resolve("cluster/switch").resolve(name));
       testbed.runScript(switchId, "mkdir -p switch; echo '%s' >switch/%s".formatted(content, name));

@@ -9,6 +9,7 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,22 @@ final class OpenFlowRelay implements AutoCloseable {
   private final List<ServerSocketChannel> listeners = new ArrayList<>();
   private final AtomicReference<DelayedFlowMod> nextDelay = new AtomicReference<>();
   private final AtomicInteger rejectedWriteCount = new AtomicInteger();
+
+  /**
+   * Relays a switch of the testbed in {@code directory} to each member, and returns its targets.
+   */
+  List<String> listenForSwitch(Path directory, String switchId, List<Member> members)
+      throws IOException {
+    // Open vSwitch connects only to Unix sockets in its run directory.
+    Path runDirectory = Files.createDirectories(directory.resolve(switchId));
+    List<String> targets = new ArrayList<>();
+    for (Member member : members) {
+      Path socketFile = runDirectory.resolve(Member.formatId(member.id()) + ".sock");
+      listen(socketFile, member);
+      targets.add("unix:" + socketFile);
+    }
+    return targets;
+  }
 
   /** Relays the connections to {@code socketFile} to the OpenFlow port of {@code member}. */
   void listen(Path socketFile, Member member) throws IOException {

@@ -10,9 +10,6 @@ import static org.netquorum.openvswitch.Frames.createFrame;
 import static org.netquorum.operations.Polling.waitUntil;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
@@ -44,15 +41,7 @@ class UserspaceDatapathTest extends ServiceContract {
 
   @Override
   List<String> createControlNetwork(String switchId, List<Member> members) throws IOException {
-    // Open vSwitch connects only to Unix sockets in its run directory.
-    Path runDirectory = Files.createDirectories(directory.resolve(switchId));
-    List<String> targets = new ArrayList<>();
-    for (Member member : members) {
-      Path socketFile = runDirectory.resolve(Member.formatId(member.id()) + ".sock");
-      relay.listen(socketFile, member);
-      targets.add("unix:" + socketFile);
-    }
-    return targets;
+    return relay.listenForSwitch(directory, switchId, members);
   }
 
   @ParameterizedTest

@@ -30,7 +30,6 @@ import org.netquorum.config.JsonFiles;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Trace;
-import org.netquorum.init.ClusterDescription;
 import org.netquorum.local.FaultInjector;
 import org.netquorum.local.FaultInjector.Fault;
 import org.netquorum.local.LocalCluster;
@@ -112,18 +111,7 @@ final class TestCluster implements AutoCloseable {
 
   static Path writeDescription(Path directory, List<Member> members) throws IOException {
     Path file = directory.resolve("controllers.json");
-    JsonFiles.write(
-        new ClusterDescription(
-            members.stream()
-                .map(member ->
-                    new ClusterDescription.Host(
-                        member.host(),
-                        member.region(),
-                        member.peerPort(),
-                        member.apiPort(),
-                        member.openflowPort()))
-                .toList()),
-        file);
+    JsonFiles.write(TestMembers.describeCluster(members), file);
     return file;
   }
 
