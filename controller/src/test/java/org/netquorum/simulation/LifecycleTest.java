@@ -199,6 +199,18 @@ class LifecycleTest {
   }
 
   @Test
+  void removedMemberIsNotReportedAsDrainedAfterAReboot() {
+    drainController(followerId).awaitResponse();
+    removeController(leaderId, followerId).awaitResponse();
+    advanceMillis(1_000);
+    List.of(1, 2, 3).forEach(id -> deployment.getHost(id).cutPower());
+    deployment.getHost(leaderId).startProcess();
+    advanceMillis(3_000);
+    List<String> problems = deployment.readStatus(leaderId).getProblemsList();
+    assertFalse(problems.toString().contains("drained"), problems::toString);
+  }
+
+  @Test
   void drainIsRefusedWhileAPinnedWriteQuorumNeedsTheMember() {
     setQuorum(leaderId, "reservation", 3).awaitResponse();
     assertEquals(Reason.INVALID_ARGUMENT, drainController(leaderId).awaitCompletion().getReason());

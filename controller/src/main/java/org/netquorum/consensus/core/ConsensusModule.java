@@ -178,7 +178,9 @@ public final class ConsensusModule implements ReplicatedLog {
 
   /** Returns the drained members, in ascending order. */
   public List<Integer> getDrainedIds() {
-    return applier.getView().drains().keySet().stream().sorted().toList();
+    LogView view = applier.getView();
+    // A drain ends one entry after the removal of its member.
+    return view.drains().keySet().stream().filter(view.voterIds()::contains).sorted().toList();
   }
 
   /** Returns whether this boot is drained. */
