@@ -37,3 +37,22 @@ A path has one label and a rule of its own at each hop if any of these holds:
 The leader **converts** an installed path when that changes, by a move onto the same links: make before break, under a new `revision`, at up to 1,000 paths per second.
 A path returns to per-hop rules once a link that is up has failed the full-size probe for 10 s. If equipment lowers the MTU under a path without a carrier loss,
 its largest packets are lost until then, and until the next probe, which takes about a minute.
+
+## The upgrade from 0.3.0 with real packets
+
+The runs in [owned tables](owned-tables.md) predate segments, and their script was not kept. `ReleaseUpgradeTest` now does it, given a build of d1b5bbc:
+
+    mvn test -pl cli -am -Dtest=ReleaseUpgradeTest -Dsurefire.failIfNoSpecifiedTests=false -Dnetquorum.oldLauncher=OLD_CHECKOUT/bin/netquorum
+
+Release 0.3.0 creates three controllers and installs four reservations on four Open vSwitch 3.1 bridges, with the link MTU of its guide, 1520. One source has five foreign rules and a foreign meter.
+Nine streams of 70 full-size frames/s run while all controllers are killed, this build starts on their directories, all four paths convert to segments, and `move-foreign-rules` runs.
+The switches have the current guide's other settings, among them the `tc` filter for probes, which is an upgrade step.
+
+| Datapath | Reserved frames | Foreign frames | Filtered frames and unknown labels |
+|---|---|---|---|
+| Userspace | 7,754 of 7,754 | 5,820 of 5,820 | 0 of 3,884 |
+| Kernel, over TLS with the shared certificate of the old `init` | 9,977 of 9,977 | 7,487 of 7,487 | 0 of 4,997 |
+
+No frame was modified. The foreign rules were unchanged until the move, and the meter after it too. On the userspace datapath, the two forward paths through one transit switch were seen to share its rule.
+
+Two earlier attempts failed by my own wrong expectations, before the frames were counted: I listed Open vSwitch's internal table 254 as foreign, and expected a clean `status`, although a foreign meter in netquorum's range stays reported.

@@ -39,6 +39,7 @@ import org.netquorum.config.JsonFiles;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
+import org.netquorum.init.SwitchCredentials;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
@@ -403,6 +404,7 @@ abstract class CompatibilityContract {
   }
 
   private void startEmulator(List<String> ids) throws IOException {
+    SwitchCredentials.issueSharedCertificate(clusterDirectory, clusterDirectory.resolve("switch"));
     JsonFiles.write(
         readFixture("contents.json").get("inventory"), clusterDirectory.resolve("topology.json"));
     List<ControllerEntry> controllers = new ArrayList<>();
