@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.api.LinkStatus;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationEvents;
 import org.netquorum.api.ViewRequest;
+import org.netquorum.api.WatchReservationsRequest;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.client.Watch;
 import org.netquorum.emulator.ClusterFile;
@@ -73,6 +76,41 @@ class WatchTest extends ClusterUnderLoad {
     try (Watch _ = source.client.watchReservations(resumeIndex, firstEvents::complete)) {
       return firstEvents.get();
     }
+  }
+
+  @Test
+  void eachOfManyWatchersOnOneConnectionGetsOnlyItsIdPrefix() throws Exception {
+    int watcherCount = 300;
+    NetquorumClient client = cluster.connect("c1");
+    client.reserve(TestCluster.createRequest("p7-old").build());
+    List<Watch> watches = new ArrayList<>();
+    Set<String> events = ConcurrentHashMap.newKeySet();
+    Set<String> completePrefixes = ConcurrentHashMap.newKeySet();
+    try {
+      for (int index = 0; index < watcherCount; index++) {
+        String prefix = "p" + index + "-";
+        watches.add(
+            client.watchReservations(
+                WatchReservationsRequest.newBuilder().setIdPrefix(prefix).build(),
+                message -> {
+                  message
+                      .getChangedList()
+                      .forEach(each -> events.add(prefix + " has " + each.getId()));
+                  message.getReleasedIdsList().forEach(id -> events.add(prefix + " lost " + id));
+                  if (message.getResumeIndex() != 0) {
+                    completePrefixes.add(prefix);
+                  }
+                }));
+      }
+      waitUntil(completePrefixes::size, count -> count == watcherCount);
+      client.reserve(TestCluster.createRequest("p70-new").build());
+      client.release(ReleaseRequest.newBuilder().setId("p7-old").build());
+      waitUntil(
+          () -> events, Set.of("p7- has p7-old", "p70- has p70-new", "p7- lost p7-old")::equals);
+    } finally {
+      watches.forEach(Watch::close);
+    }
+    client.release(ReleaseRequest.newBuilder().setId("p70-new").build());
   }
 
   @Test

@@ -515,10 +515,21 @@ public final class NetquorumClient implements AutoCloseable {
 
   /** Streams the changes after {@code resumeIndex}; 0 starts with all reservations. */
   public Watch watchReservations(long resumeIndex, Consumer<ReservationEvents> consumer) {
+    return watchReservations(
+        WatchReservationsRequest.newBuilder().setResumeIndex(resumeIndex).build(), consumer);
+  }
+
+  /** Like {@link #watchReservations(long, Consumer)}, for the ids with an {@code id_prefix}. */
+  public Watch watchReservations(
+      WatchReservationsRequest firstRequest, Consumer<ReservationEvents> consumer) {
+    NetquorumException textError = RequestText.findError(firstRequest);
+    if (textError != null) {
+      throw textError;
+    }
     return Watch.start(
         settings,
         ReservationServiceGrpc.getWatchReservationsMethod(),
-        WatchReservationsRequest.newBuilder().setResumeIndex(resumeIndex).build(),
+        firstRequest,
         (request, events) -> request.toBuilder().setResumeIndex(events.getResumeIndex()).build(),
         consumer);
   }

@@ -117,14 +117,11 @@ final class RetryingCall<Q, R> {
         started.cancel("the caller has abandoned the call");
       }
     });
-    String malformedField = RequestText.findMalformedField((Message) request);
-    if (malformedField == null) {
+    NetquorumException textError = RequestText.findError((Message) request);
+    if (textError == null) {
       startAttempt(null);
     } else {
-      result.completeExceptionally(
-          new NetquorumException(
-              Reason.INVALID_ARGUMENT,
-              malformedField + " has an unpaired surrogate, which UTF-8 cannot encode"));
+      result.completeExceptionally(textError);
     }
     return converted;
   }

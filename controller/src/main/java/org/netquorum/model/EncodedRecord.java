@@ -243,7 +243,7 @@ public sealed class EncodedRecord permits RecordBuffer {
     return data[offset + FLAGS] >>> ID_SIZE_SHIFT;
   }
 
-  private byte getIdByte(int index) {
+  public final byte getIdByte(int index) {
     return (byte) (data[offset + HEADER_LENGTH + (index >> 2)] >> (Byte.SIZE * (index & 3)));
   }
 
@@ -336,6 +336,23 @@ public sealed class EncodedRecord permits RecordBuffer {
   public final boolean hasSameId(EncodedRecord other) {
     return getIdByteCount() == other.getIdByteCount()
         && hasSameRange(HEADER_LENGTH, other, HEADER_LENGTH, getMatchOffset() - HEADER_LENGTH);
+  }
+
+  /** {@code prefix} is in UTF-8. */
+  public final boolean hasIdPrefix(byte[] prefix) {
+    if (prefix.length > getIdByteCount()) {
+      return false;
+    }
+    for (int index = 0; index < prefix.length; index++) {
+      if (getIdByte(index) != prefix[index]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public final boolean hasSameContent(EncodedRecord other) {
+    return getLength() == other.getLength() && hasSameRange(0, other, 0, getLength());
   }
 
   /** Returns whether both records have the same phase, legs, bandwidth and paths. */

@@ -94,6 +94,9 @@ public interface ReservationTable {
   /** Returns the current records in slot order; any one thread may read them later. */
   Stream<ReservationRecord> copyRecords();
 
+  /** Returns the current records, which several threads may read later. */
+  RecordCopy copyEncodedRecords();
+
   void addListener(Listener listener);
 
   /** Called on the state thread, in log order, after the table has changed. */

@@ -36,6 +36,7 @@ import org.netquorum.model.PortGates;
 import org.netquorum.model.PortState;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.RecordChange;
+import org.netquorum.model.RecordCopy;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -426,6 +427,11 @@ public final class FakeController
   @Override
   public Stream<ReservationRecord> copyRecords() {
     return List.copyOf(records.values()).stream();
+  }
+
+  @Override
+  public RecordCopy copyEncodedRecords() {
+    throw new UnsupportedOperationException("only watches read encoded copies");
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.RecordCopy;
 import org.netquorum.model.ReservationRecord;
 
 /**
@@ -89,9 +90,19 @@ final class RecordPages {
    * is closed.
    */
   Stream<ReservationRecord> copyRecords(int slotLimit) {
+    Copy copy = openCopy(slotLimit);
+    return StreamSupport.stream(copy, false).onClose(copy::close);
+  }
+
+  /** The result retains replaced cells until it is closed, or no longer reachable. */
+  RecordCopy copyEncodedRecords(int slotLimit) {
+    return openCopy(slotLimit);
+  }
+
+  private Copy openCopy(int slotLimit) {
     Copy copy = new Copy(pages.clone(), Arrays.copyOf(addresses, slotLimit));
     openCopies.add(new WeakReference<>(copy));
-    return StreamSupport.stream(copy, false).onClose(() -> copy.finished = true);
+    return copy;
   }
 
   /** See {@link BlockPrefetcher}. */
@@ -196,7 +207,8 @@ final class RecordPages {
     return view.wrap(pages[address >> OFFSET_BITS], getOffset(address));
   }
 
-  private static final class Copy extends Spliterators.AbstractSpliterator<ReservationRecord> {
+  private static final class Copy extends Spliterators.AbstractSpliterator<ReservationRecord>
+      implements RecordCopy {
     private final int[][] pages;
     private final int[] addresses;
     private int nextSlot;
@@ -206,6 +218,21 @@ final class RecordPages {
       super(addresses.length, Spliterator.ORDERED | Spliterator.NONNULL);
       this.pages = pages;
       this.addresses = addresses;
+    }
+
+    @Override
+    public int getSlotLimit() {
+      return addresses.length;
+    }
+
+    @Override
+    public @Nullable EncodedRecord viewRecord(int slot, EncodedRecord view) {
+      return addresses[slot] == NO_ADDRESS ? null : viewCell(pages, addresses[slot], view);
+    }
+
+    @Override
+    public void close() {
+      finished = true;
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordBuffer;
+import org.netquorum.model.RecordCopy;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -283,6 +284,10 @@ final class RecordStore {
 
   Stream<ReservationRecord> copyRecords() {
     return records.copyRecords(getSlotLimit());
+  }
+
+  RecordCopy copyEncodedRecords() {
+    return records.copyEncodedRecords(getSlotLimit());
   }
 
   int getRecordCount() {

@@ -16,6 +16,7 @@ import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
 import org.netquorum.model.PortGates;
 import org.netquorum.model.RecordChange;
+import org.netquorum.model.RecordCopy;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
@@ -243,6 +244,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public Stream<ReservationRecord> copyRecords() {
     return state.store.copyRecords();
+  }
+
+  @Override
+  public RecordCopy copyEncodedRecords() {
+    return state.store.copyEncodedRecords();
   }
 
   /** Returns the reservation with this id, unless it is released. */

@@ -174,7 +174,7 @@ public final class ReservationGrpcService
   @Override
   public void watchReservations(
       WatchReservationsRequest request, StreamObserver<ReservationEvents> observer) {
-    feed.startWatch(request.getResumeIndex(), observer);
+    feed.startWatch(request.getResumeIndex(), request.getIdPrefix(), observer);
   }
 
   @Override

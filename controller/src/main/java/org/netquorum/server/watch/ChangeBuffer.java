@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChangeBuffer<T> {
   /** The cache of decoded changes has one entry per this many of the buffer. */
-  private static final int DECODED_DIVISOR = 128;
+  private static final int DECODED_DIVISOR = 32;
+
+  /** A heavier change is not kept for other watchers, which bounds the memory of such caches. */
+  static final int MAX_SHARED_WEIGHT = 4;
 
   /**
    * The changes after some index, complete through {@code throughIndex}. If {@code isPartial}, they
@@ -34,7 +37,7 @@ final class ChangeBuffer<T> {
 
   private record Decoded<T>(long sequence, T change) {}
 
-  /** The recent changes of weight 1 that a watcher has read, for the other watchers. */
+  /** The recent changes that a watcher has read, for the other watchers. */
   private final List<@Nullable Decoded<T>> decodedChanges;
 
   private final long[] indexes;
@@ -129,15 +132,20 @@ final class ChangeBuffer<T> {
         : new Batch<>(batch, Math.max(afterIndex, visibleIndex), false);
   }
 
-  /** {@code keyDecoder} gets an array that begins with an encoded change. */
-  Backlog findBacklog(long afterIndex, long throughIndex, Function<int[], Object> keyDecoder) {
+  /**
+   * {@code keyDecoder} gets an array that begins with an encoded change, and returns null to omit
+   * it.
+   */
+  Backlog findBacklog(
+      long afterIndex, long throughIndex, Function<int[], @Nullable Object> keyDecoder) {
     long startSequence = findSequenceAfter(afterIndex);
     Set<Object> keys = new HashSet<>();
     BitSet offsets = new BitSet();
     for (int offset = (int) (findSequenceAfter(throughIndex) - startSequence) - 1;
         offset >= 0;
         offset--) {
-      offsets.set(offset, keys.add(keyDecoder.apply(cells[toPosition(startSequence + offset)])));
+      Object key = keyDecoder.apply(cells[toPosition(startSequence + offset)]);
+      offsets.set(offset, key != null && keys.add(key));
     }
     return new Backlog(afterIndex, Math.max(afterIndex, throughIndex), startSequence, offsets);
   }
@@ -149,7 +157,8 @@ final class ChangeBuffer<T> {
     }
     List<T> batch = new ArrayList<>();
     int weight = 0;
-    for (int offset : backlog.offsets().stream().skip(skipCount).toArray()) {
+    for (int offset :
+        backlog.offsets().stream().skip(skipCount).limit(2L * targetWeight + 1).toArray()) {
       if (weight >= 2 * targetWeight) {
         return new Batch<>(batch, backlog.afterIndex(), true);
       }
@@ -166,7 +175,7 @@ final class ChangeBuffer<T> {
       return decoded.change();
     }
     T change = decoder.apply(cells[toPosition(sequence)]);
-    if (weigher.applyAsInt(change) == 1) {
+    if (weigher.applyAsInt(change) <= MAX_SHARED_WEIGHT) {
       decodedChanges.set(position, new Decoded<>(sequence, change));
     }
     return change;

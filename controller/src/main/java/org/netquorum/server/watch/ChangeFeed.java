@@ -1,22 +1,15 @@
 package org.netquorum.server.watch;
 
-import com.google.common.collect.Iterators;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
@@ -51,17 +44,25 @@ public abstract class ChangeFeed<T, M> {
   private static final int BUFFER_CAPACITY = (int) Math.min(1 << 20, BUFFER_BYTES / 256);
 
   /**
-   * Every watcher may hold a message as objects, and the server library retains the first of each
-   * stream. This keeps them within a sixteenth of the heap. A message that completes a log entry
-   * may have twice the weight, since a watcher that disconnects within an entry needs the full
-   * state.
+   * Every watcher may hold a message, and the server library retains the first of each stream. This
+   * keeps those of {@code FULL_WEIGHT_WATCHER_COUNT} within a sixteenth of the heap. A message that
+   * completes a log entry may have twice the weight, since a watcher that disconnects within an
+   * entry needs the full state.
    */
   private static final int MESSAGE_WEIGHT = Math.clamp(HEAP_BYTES >> 21, 1, 2000);
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final int FULL_WEIGHT_WATCHER_COUNT = 128;
+  private static final long MIN_POLL_INTERVAL_NANOS = 10_000_000L;
 
-  /** A transfer of the full state sends the new changes at this interval. */
-  private static final long TRANSFER_SLICE_NANOS = 250_000_000L;
+  /** All watchers together poll the state thread at most 5,000 times a second. */
+  private static final long POLL_NANOS_PER_WATCHER = 200_000;
+
+  /**
+   * Copies of the full state are 250 ms apart per million elements, so that watchers share them.
+   */
+  private static final long CAPTURE_SPACING_NANOS_PER_ELEMENT = 250;
+
+  private static final long MAX_CAPTURE_SPACING_NANOS = 500_000_000L;
 
   private static final long HEARTBEAT_NANOS = 1_000_000_000L;
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
@@ -74,6 +75,13 @@ public abstract class ChangeFeed<T, M> {
   private final HeldReplies heldUpdates;
   private final RemovalBarrier removals;
   private final StateTransfers transfers = new StateTransfers(HEAP_BYTES / 16);
+  private final AtomicInteger watcherCount = new AtomicInteger();
+
+  /** The watchers that have had their linearizable read, and share the next copy. */
+  private List<CaptureWaiter<T>> captureWaiters = new ArrayList<>();
+
+  private long lastCaptureNanos;
+  private long captureSpacingNanos;
   private boolean hasGap;
 
   /** {@code decoder} is that of the {@link ChangeBuffer}. */
@@ -91,11 +99,14 @@ public abstract class ChangeFeed<T, M> {
     this.stateClass = stateClass;
   }
 
-  /** Captures the full state on the state thread; the watcher's thread reads and closes it. */
-  abstract Stream<T> captureState();
+  /** Runs on the state thread. {@code scopes} are those of the copy's watchers. */
+  abstract StateCopy<T> captureState(List<WatchScope> scopes);
 
-  /** Returns a key that is equal for the changes that supersede each other for {@code grant}. */
-  abstract Object decodeKey(int[] encodedChange, Grant grant);
+  /**
+   * Returns a key that is equal for the changes that supersede each other, or null for a change
+   * outside {@code scope}.
+   */
+  abstract @Nullable Object decodeKey(int[] encodedChange, WatchScope scope);
 
   /** Returns the position in the full state of the element that {@code change} replaces. */
   abstract int getElementIndex(T change);
@@ -110,11 +121,6 @@ public abstract class ChangeFeed<T, M> {
     return true;
   }
 
-  /** Returns the memory that the result of {@link #captureState} holds per element. */
-  int getCapturedElementBytes() {
-    return Integer.BYTES;
-  }
-
   /** Returns the approximate size of {@code change} in a message, in KiB and at least 1. */
   int getWeight(T change) {
     return 1;
@@ -123,12 +129,17 @@ public abstract class ChangeFeed<T, M> {
   /** Returns a {@code resume_index} minus its log index. State thread only. */
   abstract long getPositionOffset();
 
-  /** Returns whether a watcher with {@code grant} gets {@code change}. */
-  boolean isIncluded(T change, Grant grant) {
+  boolean isIncluded(T change, WatchScope scope) {
     return true;
   }
 
   abstract M encodeMessage(List<T> changes, boolean reset, long resumeIndex, Grant grant);
+
+  /** Returns the weight at which a message ends. Callable from any thread. */
+  final int getMessageWeight() {
+    int sharingCount = Math.max(FULL_WEIGHT_WATCHER_COUNT, watcherCount.get());
+    return Math.ceilDiv(MESSAGE_WEIGHT * FULL_WEIGHT_WATCHER_COUNT, sharingCount);
+  }
 
   final void addChange(long index, int[] encodedChange) {
     System.arraycopy(
@@ -151,7 +162,12 @@ public abstract class ChangeFeed<T, M> {
   }
 
   public final void startWatch(long resumeIndex, StreamObserver<M> observer) {
+    startWatch(resumeIndex, "", observer);
+  }
+
+  public final void startWatch(long resumeIndex, String idPrefix, StreamObserver<M> observer) {
     ApiCall call = ApiCall.getCurrent();
+    WatchScope scope = new WatchScope(call.getGrant(), idPrefix);
     ServerCallStreamObserver<M> stream = (ServerCallStreamObserver<M>) observer;
     // Without a handler, sending to a cancelled stream throws.
     stream.setOnCancelHandler(() -> {});
@@ -159,8 +175,10 @@ public abstract class ChangeFeed<T, M> {
         Thread.ofVirtual()
             .name("watch")
             .unstarted(() -> {
-              try (StateSender sender = new StateSender(stream, call)) {
-                sendChanges(resumeIndex, stream, call.getGrant(), sender);
+              watcherCount.incrementAndGet();
+              try (var sender =
+                  new StateSender<>(this, stream, call, scope, stateThread::getNanos)) {
+                sendChanges(resumeIndex, stream, scope, sender);
                 stream.onError(
                     new ApiException(
                             Reason.NO_QUORUM,
@@ -170,6 +188,8 @@ public abstract class ChangeFeed<T, M> {
                 stream.onError(e.toStatusException());
               } catch (InterruptedException e) {
                 stream.onError(e);
+              } finally {
+                watcherCount.decrementAndGet();
               }
             });
     stream.setOnReadyHandler(() -> LockSupport.unpark(watcher));
@@ -178,7 +198,10 @@ public abstract class ChangeFeed<T, M> {
 
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
   private void sendChanges(
-      long resumeIndex, ServerCallStreamObserver<M> stream, Grant grant, StateSender sender)
+      long resumeIndex,
+      ServerCallStreamObserver<M> stream,
+      WatchScope scope,
+      StateSender<T, M> sender)
       throws InterruptedException {
     Cursor cursor = new Cursor(resumeIndex, 0, false, null);
     long progressNanos = stateThread.getNanos();
@@ -187,7 +210,8 @@ public abstract class ChangeFeed<T, M> {
       Cursor current = cursor;
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
-      stateThread.execute(() -> readUpdate(current, grant, mayWait, pending));
+      int messageWeight = getMessageWeight();
+      stateThread.execute(() -> readUpdate(current, scope, messageWeight, mayWait, pending));
       Update<T> update =
           pending
               .completeOnTimeout(new Unavailable<>(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
@@ -200,21 +224,22 @@ public abstract class ChangeFeed<T, M> {
           hasBacklog = true;
           progressNanos = stateThread.getNanos();
         }
-        case FullState<T> state -> {
+        case FullState<T>(SharedState<T> state) -> {
           sender.startTransfer(state);
-          cursor = new Cursor(state.position(), 0, true, null);
+          cursor = new Cursor(state.getPosition(), 0, true, null);
         }
         case Changes<T>(ChangeBuffer.Batch<T> batch, long batchPosition) -> {
           List<T> included =
-              batch.changes().stream().filter(change -> isIncluded(change, grant)).toList();
-          sender.omitElements(batch.changes());
+              batch.changes().stream().filter(change -> isIncluded(change, scope)).toList();
+          sender.omitElements(included);
           boolean hasPosition = !batch.isPartial() && !sender.isActive();
           boolean endsPartialEntry = cursor.partialCount() > 0 && !batch.isPartial();
           if (!included.isEmpty()
               || endsPartialEntry
               || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
             StallTimeout.waitUntilReady(stream, stateThread::getNanos);
-            stream.onNext(encodeMessage(included, false, hasPosition ? batchPosition : 0, grant));
+            stream.onNext(
+                encodeMessage(included, false, hasPosition ? batchPosition : 0, scope.getGrant()));
             sendNanos = stateThread.getNanos();
           }
           cursor =
@@ -225,7 +250,7 @@ public abstract class ChangeFeed<T, M> {
                       true,
                       cursor.backlog())
                   : new Cursor(batchPosition, 0, true, null);
-          hasBacklog = batch.changes().stream().mapToInt(this::getWeight).sum() >= MESSAGE_WEIGHT;
+          hasBacklog = batch.changes().stream().mapToInt(this::getWeight).sum() >= messageWeight;
           progressNanos = stateThread.getNanos();
         }
       }
@@ -234,92 +259,17 @@ public abstract class ChangeFeed<T, M> {
         sendNanos = stateThread.getNanos();
         progressNanos = sendNanos;
       } else if (!hasBacklog) {
-        Thread.sleep(POLL_INTERVAL);
+        sleepUntilNextPoll();
       }
     }
   }
 
-  /** Sends the full states of one watcher. Only the last message of each has a resume index. */
-  private final class StateSender implements AutoCloseable {
-    private final ServerCallStreamObserver<M> stream;
-    private final ApiCall call;
-    private final BitSet omittedIndexes = new BitSet();
-    private @Nullable FullState<T> state;
-    private Iterator<T> remaining = Collections.emptyIterator();
-    private long copyBytes;
-    private boolean isFirstMessage;
-    private boolean isSliced;
-
-    StateSender(ServerCallStreamObserver<M> stream, ApiCall call) {
-      this.stream = stream;
-      this.call = call;
-    }
-
-    boolean isActive() {
-      return state != null;
-    }
-
-    void startTransfer(FullState<T> next) {
-      // A watcher that is slower than the changes still gets a complete state, without them.
-      isSliced = !isActive();
-      close();
-      state = next;
-      copyBytes = getCapturedElementBytes() * next.elements().estimateSize();
-      call.addBytes(copyBytes);
-      Grant grant = call.getGrant();
-      remaining =
-          Iterators.filter(
-              Spliterators.iterator(next.elements()), change -> isIncluded(change, grant));
-      isFirstMessage = true;
-    }
-
-    void omitElements(List<T> changes) {
-      if (isActive()) {
-        changes.forEach(change -> omittedIndexes.set(getElementIndex(change)));
-      }
-    }
-
-    /** {@code position} is that of the changes sent so far, or 0 within a log entry. */
-    void sendSlice(long position) {
-      StateTransfers.Transfer transfer = Objects.requireNonNull(state).transfer();
-      long endNanos = stateThread.getNanos() + TRANSFER_SLICE_NANOS;
-      do {
-        StallTimeout.waitUntilReady(stream, stateThread::getNanos, transfer::checkOpen);
-        List<T> changes = readElements();
-        stream.onNext(
-            encodeMessage(
-                changes, isFirstMessage, remaining.hasNext() ? 0 : position, call.getGrant()));
-        isFirstMessage = false;
-      } while (remaining.hasNext()
-          && !stream.isCancelled()
-          && (!isSliced || stateThread.getNanos() - endNanos < 0));
-      if (!remaining.hasNext()) {
-        close();
-      }
-    }
-
-    private List<T> readElements() {
-      List<T> elements = new ArrayList<>();
-      for (int weight = 0; remaining.hasNext() && weight < MESSAGE_WEIGHT; ) {
-        T element = remaining.next();
-        if (!omittedIndexes.get(getElementIndex(element))) {
-          elements.add(element);
-          weight += getWeight(element);
-        }
-      }
-      return elements;
-    }
-
-    @Override
-    public void close() {
-      if (state != null) {
-        state.close();
-        state = null;
-        remaining = Collections.emptyIterator();
-        omittedIndexes.clear();
-        call.addBytes(-copyBytes);
-      }
-    }
+  /** All watchers poll together, so that they share wake-ups, encodings and socket writes. */
+  private void sleepUntilNextPoll() throws InterruptedException {
+    long intervalNanos =
+        Math.max(MIN_POLL_INTERVAL_NANOS, watcherCount.get() * POLL_NANOS_PER_WATCHER);
+    Thread.sleep(
+        Duration.ofNanos(intervalNanos - Math.floorMod(stateThread.getNanos(), intervalNanos)));
   }
 
   /**
@@ -327,7 +277,11 @@ public abstract class ChangeFeed<T, M> {
    * After that it is taken for an index of another cluster, which gets the full state.
    */
   private void readUpdate(
-      Cursor cursor, Grant grant, boolean mayWait, CompletableFuture<Update<T>> result) {
+      Cursor cursor,
+      WatchScope scope,
+      int messageWeight,
+      boolean mayWait,
+      CompletableFuture<Update<T>> result) {
     long afterIndex = cursor.position() <= 0 ? 0 : cursor.position() - getPositionOffset();
     boolean isAhead = afterIndex > log.getAppliedIndex();
     if (!log.isReady() || hasGap || (isAhead && mayWait)) {
@@ -335,21 +289,21 @@ public abstract class ChangeFeed<T, M> {
       return;
     }
     if (afterIndex <= 0 || isAhead) {
-      runAfterRead(result, () -> readFullState(result));
+      runAfterRead(result, () -> readFullState(scope, result));
     } else if (!cursor.isStarted()) {
-      runAfterRead(result, () -> readBacklog(afterIndex, grant, result));
+      runAfterRead(result, () -> readBacklog(afterIndex, scope, result));
     } else {
       ChangeBuffer.Backlog backlog = cursor.backlog();
       ChangeBuffer.Batch<T> batch =
           backlog != null
-              ? buffer.readBacklog(backlog, cursor.partialCount(), MESSAGE_WEIGHT)
+              ? buffer.readBacklog(backlog, cursor.partialCount(), messageWeight)
               : buffer.readChanges(
                   afterIndex,
                   cursor.partialCount(),
                   removals.limitIndex(log.getVisibleIndex(stateClass)),
-                  MESSAGE_WEIGHT);
+                  messageWeight);
       if (batch == null) {
-        runAfterRead(result, () -> readFullState(result));
+        runAfterRead(result, () -> readFullState(scope, result));
       } else {
         result.complete(new Changes<>(batch, batch.throughIndex() + getPositionOffset()));
       }
@@ -371,30 +325,56 @@ public abstract class ChangeFeed<T, M> {
         });
   }
 
-  private void readBacklog(long afterIndex, Grant grant, CompletableFuture<Update<T>> result) {
+  private void readBacklog(long afterIndex, WatchScope scope, CompletableFuture<Update<T>> result) {
     Resumption<T> resumption =
         new Resumption<>(
             buffer.findBacklog(
-                afterIndex, log.getAppliedIndex(), change -> decodeKey(change, grant)));
+                afterIndex, log.getAppliedIndex(), change -> decodeKey(change, scope)));
     completeWhenVisible(result, resumption);
   }
 
-  private void readFullState(CompletableFuture<Update<T>> result) {
-    Stream<T> copy = captureState();
-    Spliterator<T> elements = copy.spliterator();
-    FullState<T> state =
-        new FullState<>(
+  private void readFullState(WatchScope scope, CompletableFuture<Update<T>> result) {
+    captureWaiters.add(new CaptureWaiter<>(scope, result));
+    if (captureWaiters.size() > 1) {
+      return;
+    }
+    long elapsedNanos = stateThread.getNanos() - lastCaptureNanos;
+    if (captureSpacingNanos > 0 && elapsedNanos < captureSpacingNanos) {
+      stateThread.schedule(captureSpacingNanos - elapsedNanos, this::shareFullState);
+    } else {
+      shareFullState();
+    }
+  }
+
+  private void shareFullState() {
+    List<CompletableFuture<Update<T>>> results =
+        captureWaiters.stream().map(CaptureWaiter::result).toList();
+    List<WatchScope> scopes = captureWaiters.stream().map(CaptureWaiter::scope).toList();
+    captureWaiters = new ArrayList<>();
+    if (!isStateReadable()) {
+      results.forEach(result -> result.complete(new Unavailable<>()));
+      return;
+    }
+    StateCopy<T> copy = captureState(scopes);
+    lastCaptureNanos = stateThread.getNanos();
+    captureSpacingNanos =
+        Math.min(
+            copy.getElementCount() * CAPTURE_SPACING_NANOS_PER_ELEMENT, MAX_CAPTURE_SPACING_NANOS);
+    SharedState<T> state =
+        new SharedState<>(
             copy,
-            elements,
-            transfers.openTransfer(elements.estimateSize()),
-            log.getAppliedIndex() + getPositionOffset());
-    var _ =
-        result.thenAccept(update -> {
-          if (update instanceof Unavailable<T>) {
-            state.close();
-          }
-        });
-    completeWhenVisible(result, state);
+            transfers.openTransfer(copy.getElementCount()),
+            log.getAppliedIndex() + getPositionOffset(),
+            results.size());
+    for (CompletableFuture<Update<T>> result : results) {
+      var _ =
+          result.thenAccept(update -> {
+            if (update instanceof Unavailable<T>) {
+              state.release();
+            }
+          });
+      completeWhenVisible(result, new FullState<>(state));
+    }
   }
 
   private void completeWhenVisible(CompletableFuture<Update<T>> result, Update<T> update) {
@@ -411,6 +391,8 @@ public abstract class ChangeFeed<T, M> {
   private record Cursor(
       long position, int partialCount, boolean isStarted, ChangeBuffer.@Nullable Backlog backlog) {}
 
+  private record CaptureWaiter<T>(WatchScope scope, CompletableFuture<Update<T>> result) {}
+
   /** What a watcher sends next. */
   private sealed interface Update<T> {}
 
@@ -421,13 +403,5 @@ public abstract class ChangeFeed<T, M> {
 
   private record Changes<T>(ChangeBuffer.Batch<T> batch, long position) implements Update<T> {}
 
-  private record FullState<T>(
-      Stream<T> copy, Spliterator<T> elements, StateTransfers.Transfer transfer, long position)
-      implements Update<T>, AutoCloseable {
-    @Override
-    public void close() {
-      copy.close();
-      transfer.close();
-    }
-  }
+  private record FullState<T>(SharedState<T> state) implements Update<T> {}
 }

@@ -3,7 +3,6 @@ package org.netquorum.server.watch;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.netquorum.api.OwnerEvents;
 import org.netquorum.api.SwitchOwner;
 import org.netquorum.consensus.ReplicatedLog;
@@ -96,7 +95,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
-  Stream<Change> captureState() {
+  StateCopy<Change> captureState(List<WatchScope> scopes) {
     List<Change> state =
         IntStream.range(0, reservations.getInventory().getSwitchCount())
             .filter(index -> !reservations.getInventory().isSwitchRemoved(index))
@@ -104,7 +103,7 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
                 new Change(index, owners.findOwnerOfId(reservations.getInventory(), index)))
             .filter(change -> change.epoch() > 0)
             .toList();
-    return state.stream();
+    return StateCopy.ofList(state, CHANGE_BYTES);
   }
 
   @Override
@@ -113,13 +112,8 @@ public final class OwnerFeed extends ChangeFeed<OwnerFeed.Change, OwnerEvents> {
   }
 
   @Override
-  Object decodeKey(int[] encodedChange, Grant grant) {
+  Object decodeKey(int[] encodedChange, WatchScope scope) {
     return Change.decode(encodedChange).switchIndex();
-  }
-
-  @Override
-  int getCapturedElementBytes() {
-    return CHANGE_BYTES;
   }
 
   @Override

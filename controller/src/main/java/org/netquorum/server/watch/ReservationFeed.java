@@ -1,15 +1,14 @@
 package org.netquorum.server.watch;
 
+import com.google.protobuf.UnknownFieldSet;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
@@ -28,55 +27,19 @@ import org.netquorum.reservation.state.Tenants;
 import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of reservations. Construct it on the state thread. */
-public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, ReservationEvents> {
-  /**
-   * The inventory may change before an event is sent, so it has the path's delay at its own log
-   * index. It is encoded as the delay, followed by the record.
-   */
-  record Change(
-      ReservationRecord record,
-      long delayMicros,
-      AtomicReference<@Nullable Encoding> lastEncoding) {
-    private static final int RECORD_OFFSET = 2;
-
-    Change(ReservationRecord record, long delayMicros) {
-      this(record, delayMicros, new AtomicReference<>());
-    }
-
-    static Change decode(int[] data) {
-      return new Change(wrapRecord(data).decode(), RecordCodec.readLong(data, 0));
-    }
-
-    static EncodedRecord wrapRecord(int[] data) {
-      return new EncodedRecord().wrap(data, RECORD_OFFSET);
-    }
-  }
-
-  /** The API form of a change for the watchers with {@code grant}, as of {@code createdNanos}. */
-  record Encoding(Grant grant, long createdNanos, Reservation reservation) {}
-
-  /** Watchers share an encoding for this long, so its faults are at most as old. */
-  private static final long ENCODING_LIFETIME_NANOS = 50_000_000L;
-
+public final class ReservationFeed extends ChangeFeed<ReservationChange, ReservationEvents> {
   /**
    * If an inventory change affects more reservations, watchers get the full state instead, which
    * their own threads decode.
    */
   private static final int MAX_DELAY_CHANGES = 2000;
 
-  /** The hops that fit in 1 KiB, with the longest switch ids. */
-  private static final int HOPS_PER_WEIGHT = 8;
-
-  /** The characters of a description that fit in 1 KiB, even if JSON escapes them. */
-  private static final int CHARACTERS_PER_WEIGHT = 128;
-
-  private static final Object OTHER_TENANTS_KEY = new Object();
-
   private final LongSupplier clock;
   private final ReservationTable table;
   private final Supplier<Tenants> tenants;
   private final LongSupplier positionOffset;
   private final BiFunction<ReservationView, Grant, Reservation> encoder;
+  private final CooperativeScans scans;
   private Inventory lastInventory;
 
   public ReservationFeed(
@@ -86,12 +49,13 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
       Supplier<Tenants> tenants,
       LongSupplier positionOffset,
       BiFunction<ReservationView, Grant, Reservation> encoder) {
-    super(stateThread, log, table, StateClass.RESERVATION, Change::decode);
+    super(stateThread, log, table, StateClass.RESERVATION, ReservationChange::readFromBuffer);
     clock = stateThread::getNanos;
     this.table = table;
     this.tenants = tenants;
     this.positionOffset = positionOffset;
     this.encoder = encoder;
+    scans = new CooperativeScans(clock, this::includesRecord);
     lastInventory = table.getInventory();
     table.addListener(
         new ReservationTable.Listener() {
@@ -121,16 +85,8 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
   }
 
   private void addRecord(long index, EncodedRecord record, Inventory inventory) {
-    long delayMicros = 0;
-    if (record.getPhase() == Phase.ACTIVE) {
-      int path = record.getLastPath();
-      for (int hop = 0; hop < record.getHopCount(path); hop++) {
-        delayMicros += inventory.getDelayMicros(record.getLink(path, hop));
-      }
-    }
-    int[] data = allocateChange(index, Change.RECORD_OFFSET + record.getLength());
-    RecordCodec.writeLong(data, 0, delayMicros);
-    record.copyTo(data, Change.RECORD_OFFSET);
+    ReservationChange.writeToBuffer(
+        record, inventory, allocateChange(index, ReservationChange.getBufferLength(record)));
   }
 
   /** Adds the reservations on links whose delay changed, since their delay_us changes with it. */
@@ -173,80 +129,67 @@ public final class ReservationFeed extends ChangeFeed<ReservationFeed.Change, Re
     return positionOffset.getAsLong();
   }
 
+  /**
+   * An id with a prefix can pass between tenants, and a change that is not sent supersedes none.
+   */
   @Override
-  Object decodeKey(int[] encodedChange, Grant grant) {
-    EncodedRecord record = Change.wrapRecord(encodedChange);
-    String id = record.decodeId();
-    // An id with a prefix can pass between tenants, and a change that is not sent supersedes none.
-    return Grant.getIdPrefix(id).isEmpty() || grant.includesTenant(record.decodeTenant())
-        ? id
-        : OTHER_TENANTS_KEY;
+  @Nullable Object decodeKey(int[] encodedChange, WatchScope scope) {
+    EncodedRecord record = ReservationChange.viewRecordInBuffer(encodedChange);
+    return scope.includesRecord(record) ? record.decodeId() : null;
   }
 
   @Override
-  Stream<Change> captureState() {
-    Inventory inventory = table.getInventory();
-    return table
-        .copyRecords()
-        .filter(record -> record.phase() != Phase.RELEASED)
-        .map(record -> new Change(record, ReservationView.computeDelayMicros(record, inventory)));
+  StateCopy<ReservationChange> captureState(List<WatchScope> scopes) {
+    return scans.wrapCopy(table.copyEncodedRecords(), table.getInventory(), scopes);
   }
 
   @Override
-  boolean isIncluded(Change change, Grant grant) {
-    return grant.includesTenant(change.record().demand().options().tenant())
-        && change.record().revision() >= tenants.get().getMinRevision(grant);
+  boolean isIncluded(ReservationChange change, WatchScope scope) {
+    return includesRecord(change.getRecord(), scope);
+  }
+
+  private boolean includesRecord(EncodedRecord record, WatchScope scope) {
+    return scope.includesRecord(record)
+        && record.getRevision() >= tenants.get().getMinRevision(scope.getGrant());
   }
 
   @Override
-  int getElementIndex(Change change) {
-    return change.record().slot();
+  int getElementIndex(ReservationChange change) {
+    return change.getRecord().getSlot();
   }
 
   @Override
-  int getWeight(Change change) {
-    return 1
-        + change.record().listHeldPaths().stream().mapToInt(path -> path.links().length).sum()
-            / HOPS_PER_WEIGHT
-        + change.record().demand().options().description().length() / CHARACTERS_PER_WEIGHT;
+  int getWeight(ReservationChange change) {
+    return change.getWeight();
   }
 
+  /** The result is only for serialization: its reservations are serialized, as unknown fields. */
   @Override
   ReservationEvents encodeMessage(
-      List<Change> changes, boolean reset, long resumeIndex, Grant grant) {
+      List<ReservationChange> changes, boolean reset, long resumeIndex, Grant grant) {
     ReservationEvents.Builder events =
         ReservationEvents.newBuilder().setReset(reset).setResumeIndex(resumeIndex);
     // A message has the newest state of each id; watchers apply its releases first.
-    Map<String, Change> latest = new LinkedHashMap<>();
-    for (Change change : changes) {
-      ReservationRecord record = change.record();
-      if (record.phase() == Phase.RELEASED) {
-        latest.remove(record.id());
-        events.addReleasedIds(grant.localizeId(record.id()));
+    Map<String, ReservationChange> latest = LinkedHashMap.newLinkedHashMap(changes.size());
+    for (ReservationChange change : changes) {
+      if (change.getRecord().getPhase() == Phase.RELEASED) {
+        latest.remove(change.getId());
+        events.addReleasedIds(grant.localizeId(change.getId()));
       } else {
-        latest.put(record.id(), change);
+        latest.put(change.getId(), change);
       }
     }
     long nowNanos = clock.getAsLong();
-    latest.values().forEach(change -> events.addChanged(encodeChange(change, grant, nowNanos)));
-    ReservationEvents message = events.build();
-    // The message caches its size, which spares the API thread half of the serialization.
-    int _ = message.getSerializedSize();
-    return message;
-  }
-
-  private Reservation encodeChange(Change change, Grant grant, long nowNanos) {
-    Encoding encoding = change.lastEncoding().get();
-    if (encoding == null
-        || !encoding.grant().equals(grant)
-        || nowNanos - encoding.createdNanos() > ENCODING_LIFETIME_NANOS) {
-      ReservationRecord record = change.record();
-      var view =
-          new ReservationView(
-              record, table.getInventory(), record.isConfirmed(), change.delayMicros());
-      encoding = new Encoding(grant, nowNanos, encoder.apply(view, grant));
-      change.lastEncoding().set(encoding);
+    UnknownFieldSet.Field.Builder reservations = UnknownFieldSet.Field.newBuilder();
+    for (ReservationChange change : latest.values()) {
+      reservations.addLengthDelimited(
+          change.encodeReservation(encoder, table.getInventory(), grant, nowNanos));
     }
-    return encoding.reservation();
+    return events
+        .setUnknownFields(
+            UnknownFieldSet.newBuilder()
+                .addField(ReservationEvents.CHANGED_FIELD_NUMBER, reservations.build())
+                .build())
+        .build();
   }
 }

@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.netquorum.api.OwnerEvents;
@@ -120,7 +119,7 @@ class ChangeFeedTest {
         }
 
         @Override
-        Object decodeKey(int[] encodedChange, Grant grant) {
+        Object decodeKey(int[] encodedChange, WatchScope scope) {
           return encodedChange[0] % SWITCH_COUNT;
         }
 
@@ -130,8 +129,8 @@ class ChangeFeedTest {
         }
 
         @Override
-        Stream<Integer> captureState() {
-          return IntStream.range(0, SWITCH_COUNT).boxed();
+        StateCopy<Integer> captureState(List<WatchScope> scopes) {
+          return StateCopy.ofList(IntStream.range(0, SWITCH_COUNT).boxed().toList(), Integer.BYTES);
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Grant;
 import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
@@ -45,6 +46,10 @@ class OwnerFeedTest {
             owners,
             Reflection.newProxy(ReservationTable.class, (_, _, _) -> inventory),
             () -> 0);
-    assertEquals(List.of(new OwnerFeed.Change(0, 2, 1000)), feed.captureState().toList());
+    StateCopy<OwnerFeed.Change> copy = feed.captureState(List.of());
+    assertEquals(1, copy.getElementCount());
+    assertEquals(
+        new OwnerFeed.Change(0, 2, 1000),
+        copy.createReader(new WatchScope(Grant.UNRESTRICTED, "")).readNext());
   }
 }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +38,8 @@ import org.netquorum.server.api.ApiServer;
 class StallTimeoutTest {
   private static final int SOURCE_SLOT_COUNT = 113;
 
+  private static final List<Integer> ELEMENTS = IntStream.range(0, 100_000).boxed().toList();
+
   private final AtomicLong nowNanos = new AtomicLong();
   private final AtomicLong closedCopyCount = new AtomicLong();
   private final List<ManagedChannel> channels = new ArrayList<>();
@@ -57,7 +58,7 @@ class StallTimeoutTest {
 
         @Override
         public void schedule(long delayNanos, Runnable task) {
-          throw new UnsupportedOperationException();
+          task.run();
         }
       };
 
@@ -82,7 +83,7 @@ class StallTimeoutTest {
   private final ChangeFeed<Integer, OwnerEvents> feed =
       new ChangeFeed<>(scheduler, log, table, StateClass.OWNERSHIP, data -> data[0]) {
         @Override
-        Object decodeKey(int[] encodedChange, Grant grant) {
+        Object decodeKey(int[] encodedChange, WatchScope scope) {
           return encodedChange[0];
         }
 
@@ -97,8 +98,28 @@ class StallTimeoutTest {
         }
 
         @Override
-        Stream<Integer> captureState() {
-          return IntStream.range(0, 100_000).boxed().onClose(closedCopyCount::incrementAndGet);
+        StateCopy<Integer> captureState(List<WatchScope> scopes) {
+          return new StateCopy<>() {
+            @Override
+            public int getElementCount() {
+              return ELEMENTS.size();
+            }
+
+            @Override
+            public int getElementBytes() {
+              return Integer.BYTES;
+            }
+
+            @Override
+            public Reader<Integer> createReader(WatchScope scope) {
+              return StateCopy.ofList(ELEMENTS, Integer.BYTES).createReader(scope);
+            }
+
+            @Override
+            public void close() {
+              closedCopyCount.incrementAndGet();
+            }
+          };
         }
 
         @Override

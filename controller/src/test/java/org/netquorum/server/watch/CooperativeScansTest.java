@@ -1,0 +1,142 @@
+package org.netquorum.server.watch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.netquorum.server.watch.CooperativeScans.BLOCK_SLOT_COUNT;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.Grant;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.RecordCodec;
+import org.netquorum.model.RecordCopy;
+import org.netquorum.model.ReservationRecord;
+
+class CooperativeScansTest {
+  private static final int SLOT_COUNT = 3 * BLOCK_SLOT_COUNT + 100;
+
+  private final Inventory inventory = createInventory();
+  private long nowNanos;
+  private final CooperativeScans scans =
+      new CooperativeScans(() -> nowNanos, (record, scope) -> scope.includesRecord(record));
+
+  @Test
+  void laterScanJoinsAtTheRecentBlockAndStillReadsEverySlotOnce() {
+    StateCopy.Reader<ReservationChange> first = startScan("", _ -> 1, inventory);
+    readChanges(first, BLOCK_SLOT_COUNT);
+    nowNanos += ReservationChange.ENCODING_LIFETIME_NANOS + 1;
+    Map<Integer, ReservationChange> firstChanges =
+        readChanges(first, SLOT_COUNT - BLOCK_SLOT_COUNT);
+    assertFalse(first.hasRemaining());
+
+    StateCopy.Reader<ReservationChange> second = startScan("", _ -> 1, inventory);
+    assertEquals(firstChanges, readChanges(second, firstChanges.size()));
+    assertEquals(
+        IntStream.range(0, BLOCK_SLOT_COUNT).boxed().toList(),
+        List.copyOf(readChanges(second, BLOCK_SLOT_COUNT).keySet()));
+    assertFalse(second.hasRemaining());
+  }
+
+  @Test
+  void scanOfALaterCopySharesOnlyTheUnchangedRecords() {
+    var oldChanges = readChanges(startScan("", _ -> 1, inventory), SLOT_COUNT);
+    var newChanges = readChanges(startScan("", slot -> slot == 7 ? 2 : 1, inventory), SLOT_COUNT);
+    assertSame(oldChanges.get(6), newChanges.get(6));
+    assertEquals(2, newChanges.get(7).getRecord().getRevision());
+  }
+
+  @Test
+  void scanWithAnotherInventorySharesNoDelay() {
+    var oldChanges = readChanges(startScan("", _ -> 1, inventory), SLOT_COUNT);
+    var newChanges = readChanges(startScan("", _ -> 1, createInventory()), SLOT_COUNT);
+    assertNotSame(oldChanges.get(0), newChanges.get(0));
+  }
+
+  @Test
+  void narrowScanVisitsOnlyTheBlocksWithItsIds() {
+    readChanges(startScan("", _ -> 1, inventory), SLOT_COUNT);
+    StateCopy.Reader<ReservationChange> reader = startScan("r86", _ -> 1, inventory);
+    int visitCount = BLOCK_SLOT_COUNT + SLOT_COUNT % BLOCK_SLOT_COUNT;
+    assertEquals(
+        List.of("r86", "r860", "r861", "r862", "r863", "r864", "r865", "r866", "r867"),
+        readChanges(reader, visitCount).values().stream().map(ReservationChange::getId).toList());
+    assertFalse(reader.hasRemaining());
+    assertFalse(startScan("r868", _ -> 1, inventory).hasRemaining());
+  }
+
+  private static Map<Integer, ReservationChange> readChanges(
+      StateCopy.Reader<ReservationChange> reader, int visitCount) {
+    Map<Integer, ReservationChange> changesBySlot = new TreeMap<>();
+    for (int count = 0; count < visitCount; count++) {
+      ReservationChange change = reader.readNext();
+      if (change != null) {
+        assertNull(changesBySlot.put(change.getRecord().getSlot(), change));
+      }
+    }
+    return changesBySlot;
+  }
+
+  private StateCopy.Reader<ReservationChange> startScan(
+      String idPrefix, IntToLongFunction revisionsBySlot, Inventory copyInventory) {
+    RecordCopy records =
+        new RecordCopy() {
+          @Override
+          public int getSlotLimit() {
+            return SLOT_COUNT;
+          }
+
+          @Override
+          public EncodedRecord viewRecord(int slot, EncodedRecord view) {
+            return view.wrap(
+                RecordCodec.encode(createRecord(slot, revisionsBySlot.applyAsLong(slot))), 0);
+          }
+
+          @Override
+          public void close() {}
+        };
+    WatchScope scope = new WatchScope(Grant.UNRESTRICTED, idPrefix);
+    List<WatchScope> scopes = List.of(new WatchScope(Grant.UNRESTRICTED, "r2"), scope);
+    return scans.wrapCopy(records, copyInventory, scopes).createReader(scope);
+  }
+
+  private static ReservationRecord createRecord(int slot, long revision) {
+    return new ReservationRecord(
+        "r" + slot,
+        slot,
+        1,
+        new Demand(0, 1, 1000, null),
+        16,
+        ReservationRecord.Phase.ACTIVE,
+        1,
+        revision,
+        0,
+        1,
+        List.of(new PathVersion(1, new int[] {0}, new int[] {17}, 1)),
+        0,
+        0,
+        1);
+  }
+
+  private static Inventory createInventory() {
+    return new Inventory(
+        1,
+        List.of(new Inventory.Switch("a", 1, "east"), new Inventory.Switch("b", 2, "east")),
+        new int[] {0, 1},
+        new int[] {1, 1},
+        new long[] {1000},
+        new int[] {10},
+        new BitSet(),
+        new BitSet());
+  }
+}
