@@ -13,6 +13,15 @@ public interface LinkStateTable {
     return getState(directedLink);
   }
 
+  /**
+   * Returns the table for one search of a request that had arrived by {@code arrivalNanos}. Ages
+   * end at that time, so a late feed of a live owner delays the request only by its lateness
+   * (journal/late-feeds.md).
+   */
+  default LinkStateTable withAgesAt(long arrivalNanos) {
+    return this;
+  }
+
   /** Returns whether the link is damped by the last reports, also while it is down. */
   default boolean isDamped(int directedLink) {
     return getReportedState(directedLink) == LinkState.DAMPED;

@@ -29,6 +29,12 @@ public record GatedLinkStates(
     return applyGate(directedLink, view.getReportedState(directedLink));
   }
 
+  @Override
+  public LinkStateTable withAgesAt(long arrivalNanos) {
+    LinkStateTable requestView = view.withAgesAt(arrivalNanos);
+    return requestView.equals(view) ? this : new GatedLinkStates(requestView, gates, blockedState);
+  }
+
   private LinkState applyGate(int directedLink, LinkState state) {
     return state != LinkState.DOWN && gates.get().blocksLink(directedLink) ? blockedState : state;
   }

@@ -68,7 +68,7 @@ public final class PathPlanner {
       Function<Inventory, PathFinder> pathFinders,
       LinkStateTable linkStates,
       SwitchStateTable switchStates) {
-    this(pathFinders, pathFinders, linkStates, switchStates);
+    this(pathFinders, pathFinders, linkStates, switchStates, new AvoidedSwitches(switchStates));
   }
 
   /**
@@ -79,11 +79,12 @@ public final class PathPlanner {
       Function<Inventory, PathFinder> pathFinders,
       Function<Inventory, PathFinder> pairFinders,
       LinkStateTable linkStates,
-      SwitchStateTable switchStates) {
+      SwitchStateTable switchStates,
+      AvoidedSwitches avoidedSwitches) {
     this.pathFinders = pathFinders;
     this.linkStates = linkStates;
     this.switchStates = switchStates;
-    avoidedSwitches = new AvoidedSwitches(switchStates);
+    this.avoidedSwitches = avoidedSwitches;
     standbyPlanner = new StandbyPlanner(pairFinders, linkStates, avoidedSwitches);
   }
 
@@ -102,7 +103,17 @@ public final class PathPlanner {
         inventory -> cuts.wrapFinder(pathFinders.apply(inventory), inventory),
         pathFinders,
         linkStates,
-        switchStates);
+        switchStates,
+        avoidedSwitches);
+  }
+
+  /** Returns a planner for one search; see {@link LinkStateTable#withAgesAt}. */
+  @SuppressWarnings("ReferenceEquality")
+  public PathPlanner withAgesAt(long arrivalNanos) {
+    LinkStateTable states = linkStates.withAgesAt(arrivalNanos);
+    return states == linkStates
+        ? this
+        : new PathPlanner(pathFinders, pathFinders, states, switchStates, avoidedSwitches);
   }
 
   /** Returns a planner that treats the directed links that {@code isFailed} selects as down. */

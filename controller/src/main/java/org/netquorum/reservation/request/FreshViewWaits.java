@@ -12,7 +12,7 @@ import org.netquorum.runtime.Scheduler;
 final class FreshViewWaits {
   private static final long POLL_NANOS = 10_000_000L;
 
-  private record Wait(int[] links, long deadlineNanos, Runnable retry) {}
+  private record Wait(int[] links, long arrivalNanos, long deadlineNanos, Runnable retry) {}
 
   private final Scheduler scheduler;
   private final PathPlanner planner;
@@ -23,9 +23,12 @@ final class FreshViewWaits {
     this.planner = planner;
   }
 
-  /** Runs {@code retry} once, when all {@code links} are up or after {@code backoffNanos}. */
-  void addWait(int[] links, long backoffNanos, Runnable retry) {
-    addWait(new Wait(links, scheduler.getNanos() + backoffNanos, retry));
+  /**
+   * Runs {@code retry} once, when all {@code links} are up for a write that had arrived by {@code
+   * arrivalNanos}, or after {@code backoffNanos}.
+   */
+  void addWait(int[] links, long arrivalNanos, long backoffNanos, Runnable retry) {
+    addWait(new Wait(links, arrivalNanos, scheduler.getNanos() + backoffNanos, retry));
   }
 
   private void addWait(Wait wait) {
@@ -40,7 +43,8 @@ final class FreshViewWaits {
     List<Wait> polled = waits;
     waits = new ArrayList<>();
     for (Wait wait : polled) {
-      if (nowNanos - wait.deadlineNanos() >= 0 || planner.areLinksUp(wait.links())) {
+      if (nowNanos - wait.deadlineNanos() >= 0
+          || planner.withAgesAt(wait.arrivalNanos()).areLinksUp(wait.links())) {
         wait.retry().run();
       } else {
         addWait(wait);

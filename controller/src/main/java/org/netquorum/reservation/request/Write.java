@@ -83,6 +83,9 @@ final class Write implements ProposalTracker.Proposer {
   private final WriteAttempts attempts;
   private final WriteReply reply;
 
+  /** Follows the arrival of the request, which {@code start.nanos()} can precede by a pause. */
+  private final long arrivalNanos;
+
   private Phase phase = Phase.QUEUED;
   private @Nullable Demand demand;
   private long proposalNanos;
@@ -102,6 +105,7 @@ final class Write implements ProposalTracker.Proposer {
     this.start = start;
     this.client = client;
     this.request = request;
+    arrivalNanos = context.stateThread().getNanos();
     log = context.log();
     state = context.state();
     keys = WriteKeys.computeKeys(request);
@@ -160,12 +164,13 @@ final class Write implements ProposalTracker.Proposer {
         }
       }
       if (search != null) {
+        PathPlanner planner = context.planner().withAgesAt(arrivalNanos);
         plan =
             isLong
-                ? search.runLongSearch(context, request.isDryRun())
-                : search.runShortSearch(context, request.isDryRun());
+                ? search.runLongSearch(planner, context.stateThread()::getNanos, request.isDryRun())
+                : search.runShortSearch(planner, request.isDryRun());
         if (plan != null && plan.result() instanceof PathResult.StaleView) {
-          awaitedLinks = search.findAwaitedLinks(context.planner());
+          awaitedLinks = search.findAwaitedLinks(planner);
         }
       }
     }
@@ -377,7 +382,7 @@ final class Write implements ProposalTracker.Proposer {
       startAttemptAfter(delayNanos);
     } else {
       phase = Phase.WAITING;
-      dispatcher.getFreshViewWaits().addWait(awaitedLinks, delayNanos, this::endWait);
+      dispatcher.getFreshViewWaits().addWait(awaitedLinks, arrivalNanos, delayNanos, this::endWait);
     }
   }
 

@@ -2,6 +2,7 @@ package org.netquorum.reservation.request;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -44,8 +45,8 @@ record WriteSearch(
   }
 
   /** Returns null if the search visits too many switches. */
-  PathPlanner.@Nullable Plan runShortSearch(WriteContext context, boolean isDryRun) {
-    return runSearch(context, isDryRun, createShortBudget());
+  PathPlanner.@Nullable Plan runShortSearch(PathPlanner planner, boolean isDryRun) {
+    return runSearch(planner, isDryRun, createShortBudget());
   }
 
   /** Returns a path that lacks only a fresh view, or null if a short search finds none. */
@@ -61,20 +62,21 @@ record WriteSearch(
   }
 
   /** Returns null if the search takes longer than {@link WorkScheduler#MAX_DELAY_NANOS}. */
-  PathPlanner.@Nullable Plan runLongSearch(WriteContext context, boolean isDryRun) {
-    long deadlineNanos = context.stateThread().getNanos() + WorkScheduler.MAX_DELAY_NANOS;
-    return runSearch(context, isDryRun, () -> context.stateThread().getNanos() > deadlineNanos);
+  PathPlanner.@Nullable Plan runLongSearch(
+      PathPlanner planner, LongSupplier clock, boolean isDryRun) {
+    long deadlineNanos = clock.getAsLong() + WorkScheduler.MAX_DELAY_NANOS;
+    return runSearch(planner, isDryRun, () -> clock.getAsLong() > deadlineNanos);
   }
 
   private PathPlanner.@Nullable Plan runSearch(
-      WriteContext context, boolean isDryRun, BooleanSupplier isExhausted) {
+      PathPlanner planner, boolean isDryRun, BooleanSupplier isExhausted) {
     return SearchBudget.runWithinBudget(
         isExhausted,
         () -> {
           PathPlanner.Plan plan =
-              context.planner().planPath(bookings, getRequirement(), this::getContendedMbps);
+              planner.planPath(bookings, getRequirement(), this::getContendedMbps);
           return isDryRun && plan.result() instanceof PathResult.NoCapacity
-              ? previewPreemption(context.planner(), plan)
+              ? previewPreemption(planner, plan)
               : plan;
         });
   }

@@ -155,15 +155,19 @@ public final class FeedStore {
   /** Marks overdue values as stale, and forgets the feeds of processes that have ended. */
   public void expireFeeds() {
     long oldestNanos = clock.getNanos();
+    List<Feed> liveFeeds = new ArrayList<>();
     for (Iterator<Feed> iterator = feeds.iterator(); iterator.hasNext(); ) {
       Feed feed = iterator.next();
       if (feed.fresh && !clock.isFresh(feed.lastVerifiedNanos)) {
         table.setFeedFresh(feed, false);
       }
-      table.setFeedLive(
-          feed,
+      boolean isLive =
           feed.lastVerifiedNanos > clock.getNanos() - LIVE_AGE_NANOS
-              && peers.isAlive(Peers.getControllerId(feed.stream)));
+              && peers.isAlive(Peers.getControllerId(feed.stream));
+      table.setFeedLive(feed, isLive);
+      if (isLive) {
+        liveFeeds.add(feed);
+      }
       if (feed.fresh) {
         oldestNanos = Math.min(oldestNanos, feed.lastVerifiedNanos);
       } else if (feed.stream != localFeed.stream
@@ -174,6 +178,7 @@ public final class FeedStore {
         feed.reports = new ReportLog();
       }
     }
+    table.setLiveWatermarks(LiveWatermarks.of(liveFeeds));
     table.completeExpiry(oldestNanos);
   }
 

@@ -87,6 +87,18 @@ public final class PortFlags {
     return (flags & DAMPED) != 0 ? LinkState.DAMPED : LinkState.UP;
   }
 
+  /**
+   * Loss at one end may only mean that the far switch has restarted and awaits its rules. It
+   * therefore moves paths, by the reported state, but justifies no refusal until both ends agree.
+   */
+  static LinkState getLinkState(int sourceFlags, int targetFlags) {
+    int flags = sourceFlags | targetFlags;
+    if (((sourceFlags ^ targetFlags) & SUSPECT) != 0) {
+      flags = (flags & ~(SUSPECT | BLOCKED)) | UNVERIFIED;
+    }
+    return getLinkState(flags);
+  }
+
   /** Returns the state for clients, which missing or lost probes do not affect. */
   public static LinkStatus.State getViewState(int flags) {
     if ((flags & (DOWN | MISCABLED)) != 0) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -118,6 +119,7 @@ public final class TopologyTable implements LinkStateTable {
 
   private final BitSet usedSlots = new BitSet();
   private volatile long oldestVerifiedNanos;
+  private volatile LiveWatermarks liveWatermarks = LiveWatermarks.of(List.of());
   private long portEventCount;
 
   @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
@@ -142,19 +144,42 @@ public final class TopologyTable implements LinkStateTable {
     linkFailureListener = listener;
   }
 
-  /**
-   * Loss at one end may only mean that the far switch has restarted and awaits its rules. It
-   * therefore moves paths, by the reported state, but justifies no refusal until both ends agree.
-   */
   @Override
   public LinkState getState(int directedLink) {
-    int flags = getLinkFlags(directedLink);
-    if ((flags & PortFlags.SUSPECT) != 0
-        && (getFlags(ends, directedLink) & getFlags(ends, directedLink ^ 1) & PortFlags.SUSPECT)
-            == 0) {
-      flags = (flags & ~(PortFlags.SUSPECT | PortFlags.BLOCKED)) | PortFlags.UNVERIFIED;
-    }
-    return PortFlags.getLinkState(flags);
+    int[] current = ends;
+    return PortFlags.getLinkState(
+        getFlags(current, directedLink), getFlags(current, directedLink ^ 1));
+  }
+
+  /** As {@link #getState}, but each feed that {@code view} covers counts as fresh. */
+  LinkState getState(int directedLink, RequestLinkStates view) {
+    int[] current = ends;
+    return directedLink < current.length
+        ? PortFlags.getLinkState(
+            getEndFlags(current[directedLink], view), getEndFlags(current[directedLink ^ 1], view))
+        : LinkState.STALE;
+  }
+
+  private int getEndFlags(int end, RequestLinkStates view) {
+    return (end & PortFlags.STALE) == 0 && view.coversSlot(end >> FLAG_BITS)
+        ? end & FLAG_MASK
+        : getEndFlags(end);
+  }
+
+  @Override
+  public LinkStateTable withAgesAt(long arrivalNanos) {
+    LiveWatermarks watermarks = liveWatermarks;
+    return !watermarks.hasStaleFeed() && isCurrent()
+        ? this
+        : new RequestLinkStates(this, watermarks, arrivalNanos);
+  }
+
+  long getOldestVerifiedNanos() {
+    return oldestVerifiedNanos;
+  }
+
+  void setLiveWatermarks(LiveWatermarks watermarks) {
+    liveWatermarks = watermarks;
   }
 
   @Override
