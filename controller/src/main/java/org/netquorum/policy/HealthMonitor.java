@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.netquorum.model.Member;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * for some time afterwards. This runs on the consensus thread, whose work does not depend on a
  * controller's switches or clients, so it measures the host and the network, and not a load that
  * would move with the roles.
+ *
+ * <p>That thread can be timely on a host that is too slow for its switches. A controller therefore
+ * also announces itself if its own feed stays late while those of all its neighbors rarely are.
  *
  * <p>Invariant: at most a third of the voters are degraded, and a live majority is not.
  */
@@ -66,6 +70,7 @@ public final class HealthMonitor implements PeerHealth {
   private final PeerHealth detector;
   private final Scheduler scheduler;
   private final Map<Integer, Peer> peersById = new TreeMap<>();
+  private final FeedLateness feedLateness = new FeedLateness();
   private volatile Map<Integer, Integer> degradedMillisById = Map.of();
   private long tickCount;
   private Map<Integer, Integer> slowMillisById = Map.of();
@@ -85,13 +90,21 @@ public final class HealthMonitor implements PeerHealth {
    * Callable from any thread. {@code channel} must be bound to the consensus thread.
    *
    * @param hasCaughtUp false while this controller has no roles to lose
+   * @param feedAgeNanos supplies the age of this controller's own feed
    */
   public void start(
-      PeerChannel channel, Supplier<List<Integer>> voterIds, BooleanSupplier hasCaughtUp) {
+      PeerChannel channel,
+      Supplier<List<Integer>> voterIds,
+      BooleanSupplier hasCaughtUp,
+      LongSupplier feedAgeNanos) {
     scheduler.execute(() -> {
       channel.setReceiver(this::receiveProbe);
       scheduler.repeat(
-          TICK_NANOS, () -> runTick(channel, voterIds.get(), hasCaughtUp.getAsBoolean()));
+          TICK_NANOS,
+          () -> {
+            feedLateness.addSample(hasCaughtUp.getAsBoolean() ? feedAgeNanos.getAsLong() : 0);
+            runTick(channel, voterIds.get(), hasCaughtUp.getAsBoolean());
+          });
     });
   }
 
@@ -115,7 +128,8 @@ public final class HealthMonitor implements PeerHealth {
     Integer excessMillis = degradedMillisById.get(controllerId);
     return excessMillis == null
         ? ""
-        : "its peers measured %d ms of extra delay".formatted(excessMillis);
+        : "it had %d ms of extra delay, to its peers or in its switches' reports"
+            .formatted(excessMillis);
   }
 
   private void receiveProbe(int senderId, byte[] message) throws IOException {
@@ -140,7 +154,8 @@ public final class HealthMonitor implements PeerHealth {
     List<Integer> neighborIds = hasCaughtUp ? selectNeighbors(localId, liveIds) : List.of();
     Set<Integer> previousIds = listReportedIds();
     assessNeighbors(neighborIds, nowNanos);
-    assessSelf(hasCaughtUp ? findReportedMillis(localId, liveIds, nowNanos) : 0, nowNanos);
+    int reportedMillis = hasCaughtUp ? findReportedMillis(localId, liveIds, nowNanos) : 0;
+    assessSelf(Math.max(reportedMillis, findFeedExcessMillis(neighborIds, nowNanos)), nowNanos);
     publishDegradedIds(liveIds, voterIds.size(), nowNanos);
     boolean announces =
         !listReportedIds().equals(previousIds)
@@ -223,6 +238,23 @@ public final class HealthMonitor implements PeerHealth {
     return excessMillis.length > neighborIds.size() / 2 ? excessMillis[excessMillis.length / 2] : 0;
   }
 
+  /**
+   * Returns 0 unless the local feed is an outlier. The neighbors include controllers of its region,
+   * so a delay in the region's switches, which a new owner would have too, degrades nobody.
+   */
+  private int findFeedExcessMillis(List<Integer> neighborIds, long nowNanos) {
+    int lateCount = feedLateness.getLateSampleCount();
+    boolean isOutlier =
+        !neighborIds.isEmpty()
+            && neighborIds.stream()
+                .map(id -> findRecentProbe(id, nowNanos))
+                .allMatch(probe ->
+                    probe.getSentNanos() != 0
+                        && lateCount > OUTLIER_FACTOR * probe.getLateFeedSampleCount());
+    long excessNanos = isOutlier ? feedLateness.getPersistentExcessNanos() : 0;
+    return Math.clamp(Math.ceilDiv(excessNanos, MILLISECOND_NANOS), 0, Integer.MAX_VALUE);
+  }
+
   private void assessSelf(int reportedMillis, long nowNanos) {
     if (reportedMillis > 0) {
       if (announcedMillis == 0) {
@@ -270,6 +302,7 @@ public final class HealthMonitor implements PeerHealth {
         HealthProbe.newBuilder()
             .setSentNanos(nowNanos)
             .setRequestsEcho(requestsEcho)
+            .setLateFeedSampleCount(feedLateness.getLateSampleCount())
             .putAllExcessMillisById(slowMillisById)
             .setSenderExcessMillis(announcedMillis);
     // The clocks' rates differ, so a long delay of the echo would falsify the shortest round trip.

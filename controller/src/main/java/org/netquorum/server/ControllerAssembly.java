@@ -353,7 +353,8 @@ public final class ControllerAssembly {
     health.start(
         network.openChannel(consensusThread, HEALTH_TOPIC),
         log::getVoterIds,
-        readiness::hasCaughtUp);
+        readiness::hasCaughtUp,
+        view::getLocalFeedAgeNanos);
     stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);
   }
 

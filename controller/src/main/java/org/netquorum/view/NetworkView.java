@@ -88,6 +88,7 @@ public final class NetworkView implements WeakQuorums {
   private long flushedNanos = ViewClock.NEVER;
   private volatile long portEventCount;
   private volatile long unacknowledgedCount;
+  private volatile long localWatermarkNanos = ViewClock.NEVER;
 
   /** {@code statisticsRequester} asks an owned switch, by index, for its port statistics. */
   public NetworkView(
@@ -171,6 +172,11 @@ public final class NetworkView implements WeakQuorums {
   @Override
   public double getAgeMillis() {
     return table.getAgeNanos() / 1e6;
+  }
+
+  /** Returns the age of this controller's own feed, which also grows while its thread is late. */
+  public long getLocalFeedAgeNanos() {
+    return clock.getAgeNanos(localWatermarkNanos);
   }
 
   @Override
@@ -293,6 +299,7 @@ public final class NetworkView implements WeakQuorums {
     loadReplica.onTick();
     loadReader.onTick();
     portEventCount = table.getPortEventCount();
+    localWatermarkNanos = store.getLocalFeed().lastVerifiedNanos;
     unacknowledgedCount = quorumWriter.getUnacknowledgedCount();
   }
 

@@ -93,6 +93,63 @@ class SlowHostTest {
   }
 
   @Test
+  void feedsThatAreAllLateDelayReservesAndRefuseNone() {
+    ALL_IDS.forEach(id -> deployment.getNetwork().setExtraDelayMillis(id, 120));
+    deployment.getEvents().runFor(3_000);
+    assertTrue(deployment.readStatus(1).getFreshLinkCount() < 18);
+    load.runLoad(3_000, RATE_PER_SECOND);
+    List<OpenLoopLoad.Result> results = load.awaitResults(_ -> true);
+    assertEquals(List.of(), OpenLoopLoad.selectFailures(results));
+    long p99Millis = OpenLoopLoad.computeP99Millis(results);
+    assertTrue(p99Millis < 2_500, p99Millis + " ms");
+  }
+
+  @Test
+  void controllerWhoseFeedStaysLateLosesItsSwitches() {
+    int slowId = getLeaderId() % MEMBER_COUNT + 1;
+    throttleSwitchThread(slowId, Integer.MAX_VALUE);
+    deployment.runUntil(6_000, "it is degraded", () -> !deployment.getHost(slowId).isReady());
+    deployment.getEvents().runFor(2_000);
+    assertEquals(List.of(slowId), listDegradedIds());
+    assertEquals(
+        0, deployment.readStatus(getLeaderId()).getControllers(slowId - 1).getOwnedSwitchCount());
+  }
+
+  @Test
+  void feedThatIsLateAsLongAsInATakeoverDegradesNobody() {
+    throttleSwitchThread(9, 6);
+    assertNobodyIsDegradedFor(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 9", "4, 6"})
+  void lateFeedsOfAllControllersOrOfARegionDegradeNobody(int firstId, int lastId) {
+    IntStream.rangeClosed(firstId, lastId)
+        .forEach(id -> throttleSwitchThread(id, Integer.MAX_VALUE));
+    assertNobodyIsDegradedFor(12_000);
+  }
+
+  private void assertNobodyIsDegradedFor(long millis) {
+    assertFalse(
+        deployment
+            .getEvents()
+            .runUntil(
+                millis, () -> !ALL_IDS.stream().allMatch(id -> deployment.getHost(id).isReady())));
+  }
+
+  /** Stops the switch thread for 400 of every 500 ms, which the failure detector tolerates. */
+  private void throttleSwitchThread(int id, int periodCount) {
+    if (periodCount > 0) {
+      var thread = deployment.getHost(id).getThread(ControllerThread.SWITCH);
+      thread.pause();
+      deployment.getEvents().schedule(400 * EventQueue.MILLISECOND, thread::resume);
+      deployment
+          .getEvents()
+          .schedule(500 * EventQueue.MILLISECOND, () -> throttleSwitchThread(id, periodCount - 1));
+    }
+  }
+
+  @Test
   void pauseDegradesNobody() {
     deployment.getHost(9).getProcess().pause();
     deployment.getEvents().runFor(600);
