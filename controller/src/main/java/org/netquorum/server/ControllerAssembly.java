@@ -383,7 +383,7 @@ public final class ControllerAssembly {
             reservationState,
             () -> reservationState.getState().getTenants(),
             positionOffset,
-            encoder::encodeReservation);
+            new ReservationFeed.Encoder(encoder::encodeReservation, encoder::findFaults));
 
     MemberProbe memberProbe =
         new MemberProbe(

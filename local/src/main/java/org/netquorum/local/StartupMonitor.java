@@ -61,7 +61,8 @@ final class StartupMonitor {
           statuses.stream().mapToInt(ClusterStatus::getReconciledSwitchCount).sum();
       int freshCount =
           statuses.stream()
-              .mapToInt(status -> status.getFreshLinkCount() - status.getPendingLinkCount())
+              .mapToInt(
+                  status -> Math.max(0, status.getFreshLinkCount() - status.getPendingLinkCount()))
               .min()
               .orElseThrow();
       if (readyCount == statuses.size()

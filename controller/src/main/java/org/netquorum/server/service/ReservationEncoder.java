@@ -3,6 +3,7 @@ package org.netquorum.server.service;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import org.netquorum.api.Match;
 import org.netquorum.api.Payload;
 import org.netquorum.api.Protection;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -71,10 +73,7 @@ public final class ReservationEncoder {
             .setProtection(demand.isProtected() ? Protection.STANDBY : Protection.NONE)
             .setDownReason(encodeDownReason(record.downReason()))
             .setChangedAt(formatTime(record.changedAtMillis()))
-            .addAllFaults(
-                new FaultFinder(
-                        view, bookings.get(), linkStates, switchStates, isReady.getAsBoolean())
-                    .findFaults());
+            .addAllFaults(findFaults(view));
     if (match == null) {
       reservation.setBindingLabel(record.bindingLabel());
       reservation.setReverseBindingLabel(record.reverseBindingLabel());
@@ -105,6 +104,11 @@ public final class ReservationEncoder {
         .setDelayUs(view.delayMicros())
         .setState(view.installed() ? ReservationState.INSTALLED : ReservationState.COMMITTED)
         .build();
+  }
+
+  public List<ReservationFault> findFaults(ReservationView view) {
+    return new FaultFinder(view, bookings.get(), linkStates, switchStates, isReady.getAsBoolean())
+        .findFaults();
   }
 
   /** Returns an empty text for 0. */

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -20,7 +19,10 @@ import org.netquorum.model.ReservationRecord.Phase;
  */
 final class CooperativeScans {
   static final int BLOCK_SLOT_COUNT = 256;
-  private static final int MAX_RECENT_BLOCK_COUNT = 32;
+
+  /** Up to four HTTP/2 windows of 1 MiB. More would lengthen the garbage collector's pauses. */
+  private static final int MAX_RECENT_BLOCK_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 25, 4, 64);
 
   /** The block of a narrow scope would displace those that save work. */
   private static final int MIN_SHARED_CHANGE_COUNT = BLOCK_SLOT_COUNT / 4;
@@ -28,25 +30,21 @@ final class CooperativeScans {
   /** {@code changes} is by slot within the block, and has delays from {@code inventory}. */
   private static final class Block {
     final int index;
-    final long createdNanos;
     final Inventory inventory;
     final @Nullable ReservationChange[] changes = new ReservationChange[BLOCK_SLOT_COUNT];
 
-    Block(int index, long createdNanos, Inventory inventory) {
+    Block(int index, Inventory inventory) {
       this.index = index;
-      this.createdNanos = createdNanos;
       this.inventory = inventory;
     }
   }
 
-  private final LongSupplier clock;
   private final BiPredicate<EncodedRecord, WatchScope> isIncluded;
 
   /** Oldest first. A block no longer changes once it is here. */
   private final ArrayDeque<Block> recentBlocks = new ArrayDeque<>();
 
-  CooperativeScans(LongSupplier clock, BiPredicate<EncodedRecord, WatchScope> isIncluded) {
-    this.clock = clock;
+  CooperativeScans(BiPredicate<EncodedRecord, WatchScope> isIncluded) {
     this.isIncluded = isIncluded;
   }
 
@@ -84,6 +82,7 @@ final class CooperativeScans {
       @Override
       public void close() {
         records.close();
+        clearBlocks();
       }
     };
   }
@@ -91,12 +90,6 @@ final class CooperativeScans {
   /** Returns the oldest recent block that is in {@code unreadBlocks}, or else an empty one. */
   @SuppressWarnings("ReferenceEquality")
   private synchronized Block selectBlock(BitSet unreadBlocks, Inventory inventory) {
-    long nowNanos = clock.getAsLong();
-    while (!recentBlocks.isEmpty()
-        && nowNanos - recentBlocks.getFirst().createdNanos
-            > ReservationChange.ENCODING_LIFETIME_NANOS) {
-      recentBlocks.removeFirst();
-    }
     for (Block block : recentBlocks) {
       if (unreadBlocks.get(block.index) && block.inventory == inventory) {
         return block;
@@ -104,7 +97,11 @@ final class CooperativeScans {
     }
     // The other transfers most likely lack the block after the newest one too.
     int index = recentBlocks.isEmpty() ? -1 : unreadBlocks.nextSetBit(recentBlocks.getLast().index);
-    return new Block(index < 0 ? unreadBlocks.nextSetBit(0) : index, nowNanos, inventory);
+    return new Block(index < 0 ? unreadBlocks.nextSetBit(0) : index, inventory);
+  }
+
+  private synchronized void clearBlocks() {
+    recentBlocks.clear();
   }
 
   private synchronized void shareBlock(Block block) {
@@ -171,7 +168,7 @@ final class CooperativeScans {
           new ReservationChange(view, ReservationChange.computeDelayMicros(view, inventory));
       if (change.getWeight() <= ChangeBuffer.MAX_SHARED_WEIGHT) {
         if (result == null) {
-          result = new Block(block.index, clock.getAsLong(), inventory);
+          result = new Block(block.index, inventory);
         }
         result.changes[slot % BLOCK_SLOT_COUNT] = change;
         createdCount++;

@@ -1,9 +1,10 @@
 package org.netquorum.server.watch;
 
 import com.google.protobuf.ByteString;
-import java.util.function.BiFunction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Grant;
@@ -17,8 +18,8 @@ import org.netquorum.reservation.ReservationView;
  * an event is sent, so it has the path's delay at its own log index.
  */
 final class ReservationChange {
-  /** Watchers share an API form for this long, so its faults are at most as old. */
-  static final long ENCODING_LIFETIME_NANOS = 50_000_000L;
+  /** The faults in a shared API form are verified again after this time. */
+  static final long FAULT_LIFETIME_NANOS = 50_000_000L;
 
   /** In a {@link ChangeBuffer}, the delay precedes the record. */
   private static final int RECORD_OFFSET = 2;
@@ -29,8 +30,13 @@ final class ReservationChange {
   /** The 128 bytes of a description that fit in 1 KiB, even if JSON escapes them. */
   private static final int OPTION_FIELDS_PER_WEIGHT = 32;
 
-  /** The API form for the watchers with {@code grant}, as of {@code createdNanos}. */
-  private record Encoding(Grant grant, long createdNanos, ByteString bytes) {}
+  /** The API form for the watchers with {@code grant}, as of {@code verifiedNanos}. */
+  private record Encoding(
+      Grant grant,
+      Inventory inventory,
+      List<ReservationFault> faults,
+      long verifiedNanos,
+      ByteString bytes) {}
 
   private final EncodedRecord record;
   private final String id;
@@ -91,20 +97,27 @@ final class ReservationChange {
   }
 
   /** Returns the serialized {@link Reservation}. */
+  @SuppressWarnings("ReferenceEquality")
   ByteString encodeReservation(
-      BiFunction<ReservationView, Grant, Reservation> encoder,
-      Inventory inventory,
-      Grant grant,
-      long nowNanos) {
-    Encoding encoding = lastEncoding;
-    if (encoding == null
-        || !encoding.grant().equals(grant)
-        || nowNanos - encoding.createdNanos() > ENCODING_LIFETIME_NANOS) {
-      ReservationRecord decoded = record.decode();
-      var view = new ReservationView(decoded, inventory, decoded.isConfirmed(), delayMicros);
-      encoding = new Encoding(grant, nowNanos, encoder.apply(view, grant).toByteString());
-      lastEncoding = encoding;
+      ReservationFeed.Encoder encoder, Inventory inventory, Grant grant, long nowNanos) {
+    Encoding last = lastEncoding;
+    Encoding shared =
+        last != null && last.inventory() == inventory && last.grant().equals(grant) ? last : null;
+    if (shared != null && nowNanos - shared.verifiedNanos() <= FAULT_LIFETIME_NANOS) {
+      return shared.bytes();
     }
+    ReservationRecord decoded = record.decode();
+    var view = new ReservationView(decoded, inventory, decoded.isConfirmed(), delayMicros);
+    Encoding encoding;
+    if (shared != null && shared.faults().equals(encoder.faultFinder().apply(view))) {
+      encoding = new Encoding(grant, inventory, shared.faults(), nowNanos, shared.bytes());
+    } else {
+      Reservation reservation = encoder.converter().apply(view, grant);
+      encoding =
+          new Encoding(
+              grant, inventory, reservation.getFaultsList(), nowNanos, reservation.toByteString());
+    }
+    lastEncoding = encoding;
     return encoding.bytes();
   }
 }

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationEvents;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
@@ -28,6 +30,11 @@ import org.netquorum.runtime.Scheduler;
 
 /** The watch stream of reservations. Construct it on the state thread. */
 public final class ReservationFeed extends ChangeFeed<ReservationChange, ReservationEvents> {
+  /** Of the results of {@code converter}, only the faults may change while its arguments do not. */
+  public record Encoder(
+      BiFunction<ReservationView, Grant, Reservation> converter,
+      Function<ReservationView, List<ReservationFault>> faultFinder) {}
+
   /**
    * If an inventory change affects more reservations, watchers get the full state instead, which
    * their own threads decode.
@@ -38,7 +45,7 @@ public final class ReservationFeed extends ChangeFeed<ReservationChange, Reserva
   private final ReservationTable table;
   private final Supplier<Tenants> tenants;
   private final LongSupplier positionOffset;
-  private final BiFunction<ReservationView, Grant, Reservation> encoder;
+  private final Encoder encoder;
   private final CooperativeScans scans;
   private Inventory lastInventory;
 
@@ -48,14 +55,14 @@ public final class ReservationFeed extends ChangeFeed<ReservationChange, Reserva
       ReservationTable table,
       Supplier<Tenants> tenants,
       LongSupplier positionOffset,
-      BiFunction<ReservationView, Grant, Reservation> encoder) {
+      Encoder encoder) {
     super(stateThread, log, table, StateClass.RESERVATION, ReservationChange::readFromBuffer);
     clock = stateThread::getNanos;
     this.table = table;
     this.tenants = tenants;
     this.positionOffset = positionOffset;
     this.encoder = encoder;
-    scans = new CooperativeScans(clock, this::includesRecord);
+    scans = new CooperativeScans(this::includesRecord);
     lastInventory = table.getInventory();
     table.addListener(
         new ReservationTable.Listener() {

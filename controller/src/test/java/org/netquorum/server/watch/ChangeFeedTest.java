@@ -212,7 +212,9 @@ class ChangeFeedTest {
             createTable(),
             () -> Tenants.INITIAL,
             () -> 0,
-            (view, _) -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build());
+            new ReservationFeed.Encoder(
+                (view, _) -> Reservation.newBuilder().setDelayUs(view.delayMicros()).build(),
+                _ -> List.of()));
     for (int step = 0; step < 2; step++) {
       inventory = createInventory(20 + 10 * step, ENTRY_INDEX + step);
       listeners.forEach(listener -> listener.onInventoryChanged(inventory));

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.netquorum.server.watch.CooperativeScans.BLOCK_SLOT_COUNT;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,8 @@ import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationFault;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
@@ -27,15 +31,14 @@ class CooperativeScansTest {
   private static final int SLOT_COUNT = 3 * BLOCK_SLOT_COUNT + 100;
 
   private final Inventory inventory = createInventory();
-  private long nowNanos;
   private final CooperativeScans scans =
-      new CooperativeScans(() -> nowNanos, (record, scope) -> scope.includesRecord(record));
+      new CooperativeScans((record, scope) -> scope.includesRecord(record));
 
   @Test
   void laterScanJoinsAtTheRecentBlockAndStillReadsEverySlotOnce() {
     StateCopy.Reader<ReservationChange> first = startScan("", _ -> 1, inventory);
     readChanges(first, BLOCK_SLOT_COUNT);
-    nowNanos += ReservationChange.ENCODING_LIFETIME_NANOS + 1;
+    scans.wrapCopy(createCopy(_ -> 1), inventory, List.of()).close();
     Map<Integer, ReservationChange> firstChanges =
         readChanges(first, SLOT_COUNT - BLOCK_SLOT_COUNT);
     assertFalse(first.hasRemaining());
@@ -75,6 +78,23 @@ class CooperativeScansTest {
     assertFalse(startScan("r868", _ -> 1, inventory).hasRemaining());
   }
 
+  @Test
+  void sharedEncodingLastsUntilItsFaultsChange() throws Exception {
+    List<ReservationFault> faults = new ArrayList<>();
+    var encoder =
+        new ReservationFeed.Encoder(
+            (_, _) -> Reservation.newBuilder().setId("r0").addAllFaults(faults).build(),
+            _ -> faults);
+    ReservationChange change = startScan("", _ -> 1, inventory).readNext();
+    long stepNanos = ReservationChange.FAULT_LIFETIME_NANOS + 1;
+    ByteString bytes = change.encodeReservation(encoder, inventory, Grant.UNRESTRICTED, 0);
+    assertSame(bytes, change.encodeReservation(encoder, inventory, Grant.UNRESTRICTED, stepNanos));
+
+    faults.add(ReservationFault.newBuilder().setSwitch("a").build());
+    bytes = change.encodeReservation(encoder, inventory, Grant.UNRESTRICTED, 2 * stepNanos);
+    assertEquals(faults, Reservation.parseFrom(bytes).getFaultsList());
+  }
+
   private static Map<Integer, ReservationChange> readChanges(
       StateCopy.Reader<ReservationChange> reader, int visitCount) {
     Map<Integer, ReservationChange> changesBySlot = new TreeMap<>();
@@ -89,25 +109,27 @@ class CooperativeScansTest {
 
   private StateCopy.Reader<ReservationChange> startScan(
       String idPrefix, IntToLongFunction revisionsBySlot, Inventory copyInventory) {
-    RecordCopy records =
-        new RecordCopy() {
-          @Override
-          public int getSlotLimit() {
-            return SLOT_COUNT;
-          }
-
-          @Override
-          public EncodedRecord viewRecord(int slot, EncodedRecord view) {
-            return view.wrap(
-                RecordCodec.encode(createRecord(slot, revisionsBySlot.applyAsLong(slot))), 0);
-          }
-
-          @Override
-          public void close() {}
-        };
     WatchScope scope = new WatchScope(Grant.UNRESTRICTED, idPrefix);
     List<WatchScope> scopes = List.of(new WatchScope(Grant.UNRESTRICTED, "r2"), scope);
-    return scans.wrapCopy(records, copyInventory, scopes).createReader(scope);
+    return scans.wrapCopy(createCopy(revisionsBySlot), copyInventory, scopes).createReader(scope);
+  }
+
+  private static RecordCopy createCopy(IntToLongFunction revisionsBySlot) {
+    return new RecordCopy() {
+      @Override
+      public int getSlotLimit() {
+        return SLOT_COUNT;
+      }
+
+      @Override
+      public EncodedRecord viewRecord(int slot, EncodedRecord view) {
+        return view.wrap(
+            RecordCodec.encode(createRecord(slot, revisionsBySlot.applyAsLong(slot))), 0);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   private static ReservationRecord createRecord(int slot, long revision) {
