@@ -73,3 +73,36 @@ the median excess of the other neighbors; an unanswered probe counts with its ag
 
 Nobody is degraded while more than a third of the controllers would be, or the others would be no live majority. A longer route counts as normal after 10 to 20 minutes, and one that
 exists from a controller's start does so at once.
+
+## A late feed
+
+**Problem.** At national size, two hosts that had lost half of their CPU kept their spines. Their consensus threads were timely, their feeds were stale in every second reading, and 3.4% of the restorations waited 6 to 15 s for them
+([where-the-time-goes.md](where-the-time-goes.md)).
+
+| Signal | Why not |
+|---|---|
+| The age of a feed at its observers | A slow relay makes the feeds of its whole region late, and a slow observer sees all feeds late |
+| The lateness of every controller, sent to all | 4,500 more messages a second with 48 controllers, exactly when the machine is saturated |
+| **The age of the controller's own watermark, sampled by its consensus thread** | Chosen. It also grows while the switch thread does not run, and its count fits in the existing probes |
+
+The objection of the first table still holds: this load can move with the switches. Two conditions answer it.
+
+- The feed must be over 400 ms old in at least 3 of 16 samples in each of five consecutive seconds. A takeover makes a feed late for up to 3.3 s.
+- Its count of late samples must exceed four times that of *every* neighbor. The neighbors by id are mostly in the same region, so slow switches of a region degrade nobody, and neither does a saturated machine.
+  The price is that two slow hosts that are neighbors hide each other: 4 of 47 pairs with 48 controllers.
+
+`failure-scenario late-feed` puts a follower's switch thread on a core with busy loops. 4 controllers, 400 switches, 100 requests/s on 5 shared cores; one build with the verdict switched on and off, one run per cell.
+
+| Busy loops | Verdict | Calm installed p99, ms | From 8 s on | Failed requests |
+|---|---|---|---|---|
+| 32 | Off | 75 | 1,058 | 0 |
+| 32 | On | 59 | 69 | 0 |
+| 64 | Off | 88 | 6,861 | 19 |
+| 64 | On | 74 | 610 | 0 |
+
+With 64 loops the failure detector lost that controller at times, so its roles came and went, and the verdict reached the others only after about 8 s. That run missed the limit of 1.5 times the calm p99. The scenario has 32 loops,
+with which the controller stays alive, as the national ones did.
+The verdict takes 5 s, so it misses the 3 s that the other slow hosts meet, and the p99 until then was 2.5 s.
+
+Two runs of a sixth of the standard run, which saturate their cores, degraded nobody: no feed was late for five consecutive seconds. Neither the national case nor the logs of the standard run were examined with this change.
+An owner that is late for over 5 s only because one restoration fills its switch thread would be degraded too, and its switches would move in the middle of that restoration.
