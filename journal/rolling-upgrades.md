@@ -21,7 +21,7 @@ The first sketch had only the check in the handshake. That is not enough: a peer
 | Check | Catches | Why it does not suffice |
 |---|---|---|
 | The manifest, before any write | A rollback after the finalization | Empty and old disks |
-| The handshake, against the higher of both sides' versions | Those, and a new controller, with a message in `status` | It can be out of date |
+| The handshake, against the higher of both sides' versions, which is [only a lower bound](bugs/OUTAGE-440-handshake-trusts-applied-version.md) | Those, and a new controller, with a message in `status` | It can be out of date |
 | The sender's version, on each message with entries or a snapshot | Everything. The process exits before it stores them | It ends a process that a refusal would leave running to explain itself |
 
 Entries also travel in the replies to votes, which I first overlooked.
@@ -44,5 +44,7 @@ So it rises early, and falls again once a later term has committed without the f
 
 `RollingUpgradeTest` restarts three processes with the range 4 to 5 under a write load, and covers a rollback, early finalizations, wiped, added and restored controllers, and the hashes of a refused directory.
 `UpgradeScenarioTest` covers snapshots, a truncated finalization, and old members that no handshake stops.
+
+A leader does not check its own `min`. That matters only if a release that has dropped the old version is installed on a host whose manifest rose for a finalization that never committed.
 
 Both sides of these tests are the same code, so they prove the mechanism and not the compatibility of a future format. The next release needs one test beside the real 0.4.0.

@@ -26,4 +26,4 @@ That argument failed for anyone who kept an old script: it went on copying one k
 | An option of `init` | It could not be added to a cluster later, as for a load test |
 | **`switch-certificate issue --any-dpid`** | Chosen. An old script fails at its copy step, and needs one more line. Controllers are unchanged, so existing clusters are too |
 
-`local up --secure` issues one for its emulators.
+`local up --tls` issues one for its emulators.

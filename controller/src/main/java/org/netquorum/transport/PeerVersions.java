@@ -35,25 +35,28 @@ final class PeerVersions {
   }
 
   /**
-   * Records the sender's range, and throws unless both releases support the cluster version. Either
-   * side may have missed a finalization, so the higher version counts.
+   * Records the sender's range, and throws if either release is known not to support the cluster
+   * version. An applied version is only a lower bound, as after a reboot, so it never shows that a
+   * range starts too high. Consensus detects that.
    */
   void checkHello(Hello hello) throws IOException {
     VersionRange peerVersions =
         VersionRange.decodeRange(hello.getMinVersion(), hello.getMaxVersion());
     rangesById.put(hello.getSenderId(), peerVersions);
+    String peerName = Member.formatId(hello.getSenderId());
+    String localName = Member.formatId(hello.getReceiverId());
     int version = Math.max(clusterVersion.getAsInt(), hello.getClusterVersion());
-    if (version == 0) {
-      // Neither side has state; the lowest common version is the only evidence.
-      version = Math.max(supportedVersions.min(), peerVersions.min());
+    if (version > peerVersions.max()) {
+      throw new IOException(peerVersions.describeExclusion(peerName, version));
     }
-    checkRange(hello.getSenderId(), peerVersions, version);
-    checkRange(hello.getReceiverId(), supportedVersions, version);
-  }
-
-  private static void checkRange(int id, VersionRange range, int version) throws IOException {
-    if (!range.contains(version)) {
-      throw new IOException(range.describeExclusion(Member.formatId(id), version));
+    if (version > supportedVersions.max()) {
+      throw new IOException(supportedVersions.describeExclusion(localName, version));
+    }
+    if (peerVersions.min() > supportedVersions.max()
+        || supportedVersions.min() > peerVersions.max()) {
+      throw new IOException(
+          "the release of %s supports %s, and that of %s %s; both must support the cluster version"
+              .formatted(peerName, peerVersions, localName, supportedVersions));
     }
   }
 }

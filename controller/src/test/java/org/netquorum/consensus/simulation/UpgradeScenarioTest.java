@@ -89,6 +89,18 @@ class UpgradeScenarioTest {
   }
 
   @Test
+  void wipedMemberWhoseReleaseHasDroppedTheClusterVersionExits() {
+    installRelease(NEW_RELEASE, 1, 2);
+    scenario.cluster.disableInvariants();
+    var laterRelease = new VersionRange(5, 6);
+    releasesById.put(3, laterRelease);
+    scenario.restartControllers(List.of(3), SimulatedController::wipeDisk);
+    assertEquals(
+        laterRelease.describeExclusion("c3", 4), scenario.awaitExit(scenario.getController(3)));
+    assertEquals(0, scenario.getStatus(3).lastIndex());
+  }
+
+  @Test
   void oldControllerCannotJoin() {
     finalizeUpgrade();
     scenario.cluster.disableInvariants();
