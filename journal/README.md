@@ -117,6 +117,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [partition-availability](partition-availability.md): why a partition failed requests long after the election.
 - [view-relays](view-relays.md): relays spread 40,000 events per second in few messages.
 - [view-sessions](view-sessions.md): monotonic feeds alone did not keep a session in step with the true history.
+- [late-feeds](late-feeds.md): a write measures link ages at its arrival, so a late feed delays it instead of blocking it.
 - [encoded-reports](encoded-reports.md): feeds stay encoded, so forwarding is a copy.
 - [wide-reads](wide-reads.md): a large reply gets its age after it is encoded.
 - [topology-long-poll](topology-long-poll.md): a long poll leaves no buffer in which states can age.
@@ -168,8 +169,9 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [write-path-on-one-machine](write-path-on-one-machine.md): a comparison with 0.1.0 that the host's contention spoiled.
 - [standard-run-after-restructuring](standard-run-after-restructuring.md): what owned tables and probes cost, and what the evidence of revalidation gained.
 
-## Testing
+## Testing and code structure
 
+- [package-structure](package-structure.md): how the import cycles were broken, and a table of old and new internal names.
 - [consensus-simulation](consensus-simulation.md): each seed runs the production log under a random subset of faults.
 - [controller-simulation](controller-simulation.md): simulating whole controllers finds the errors between packages and threads.
 - [simulator-assumptions](simulator-assumptions.md): failing seeds in which the simulator was wrong.
