@@ -325,3 +325,23 @@ The two excuses that the previous review left open are narrower now.
 
 Run: `check` gave no false alarm in two runs on 90 switches with 60% protected reservations, failures of a link and a switch, and in one of them flapping links. They had 96 `NO_PATH` refusals, protected or not.
 The audit passed its scenario `fail_network` with 65 protected `NO_PATH` refusals and 8 traces; its other scenarios were not run.
+
+## Review of those checks, the Python harness and the tests of release 0.4.0
+
+Another independent model tester read these changes.
+
+| Change | Verdict |
+|---|---|
+| `RefusalCheck` and the audit's check of a protected `NO_PATH` | Sound. Each reports only a pair that it has found on links without a recorded failure, and `PairSearch` is exact. The audit ignores risk groups and equal endpoints, which its topology and workload lack |
+| The excuse of switchovers | Sound. It covers both ports and both switches of each link, from the start of the recorded change. A link that is lost without a record, as with `ChangeCable`, would raise an alarm, but `bench` injects no such fault |
+| The audit's `trace_path` | Stricter. A failed `get` now counts as a lost path, where it was retried. It runs after the faults and the load have ended, and the audit has no priorities, so nothing preempts there |
+| The audit on `harness` | Unchanged. Its syntax trees differ only in imports, qualified names and the owner of the fault table |
+| The seven known-issue scripts | The same thresholds, sleeps, rates, sizes and controls. `OUTAGE-22` still pins the router too. The three scripts with other regions are named in [the harness's entry](python-harness.md). `OUTAGE-49` counts its views after the watches instead of during them |
+| `Linearizability`, `OrderSearch` | As strict: the same steps, pruning and limit, and exceeding the limit still fails. Only the order of the search changed, and a new test compares it with all permutations |
+| `ClientProgressTest` | As strict: the bound of 16 calls and the final assertion stay, and a request at the second controller also proves a new connection |
+| `CompatibilityContract`, `DeploymentIT` | As strict: all three releases remain, and inherit the tag and the timeout. The guide's installation runs once instead of per test |
+| The quick tier | Three random simulations moved to the job `simulation`, with their seeds. `bin/test` without arguments runs them |
+| Mutation lists, API server tests, gate and storage tests | Renames, shared setup and new arguments; no assertion or mutation was dropped |
+
+Run: `check` gave no alarm on 5 controllers and 240 switches, with 40% protected reservations, three priorities, a failed spine and link, flapping links, and a kill and a pause of the leader (seed 4543).
+It saw 122 `NO_PATH` refusals and 665 switchovers. No run of the reference size was checked, and the known-issue scripts were read, not run.
