@@ -345,3 +345,9 @@ Another independent model tester read these changes.
 
 Run: `check` gave no alarm on 5 controllers and 240 switches, with 40% protected reservations, three priorities, a failed spine and link, flapping links, and a kill and a pause of the leader (seed 4543).
 It saw 122 `NO_PATH` refusals and 665 switchovers. No run of the reference size was checked, and the known-issue scripts were read, not run.
+
+| Later change | Verdict |
+|---|---|
+| `ReturnSweepTest` | Stricter: a busy log may delay a sweep by 14 s instead of 210 s, and the pace is checked midway |
+| `ChangeFeedTest`, `OwnerFeedTest`, `StallTimeoutTest`, `CooperativeScansTest` | They follow new interfaces, with the same expected values. The last one ends the sharing of blocks by closing a copy, as the code now does, instead of by time |
+| `SwitchCertificateTest`, `UserspaceDatapathTest`, `TestCluster`, `failure-scenario` | Extracted helpers and additional cases |
