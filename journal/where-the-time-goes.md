@@ -164,3 +164,11 @@ The machines were slower than before: in every phase one lost 3.0 to 3.6 of its 
 The largest step is again from the proposal to its application. The larger window took the proposals' p99 from 761 to 307 ms, on another seed.
 
 **The national run has no result.** Its phases take 108 s, but the last barrier came after 210 s, and my timeout ended the run before the results were collected. Slow restarts of the killed controllers could cause that, or a slow final listing. So the window's effect at that size is not measured, and the slower end is not explained.
+
+## The fourth question
+
+The national size needs more than 32 cores, and its last result predates the larger restoration window, the degradation of late feeds and the adaptive batches.
+Do they bring the restored p99 from 12.7 s toward 5 s, and the installed p99 at 10,000 writes/s from 1,268 toward 250 ms? Does a controller stay within 4 GiB, and is a wiped one ready within 15 s?
+
+At the reference size, the switchover was measured only without a rule limit. How long does it take at 2,000 rule changes a second, with 10% of the reservations protected,
+and what are the release's figures for the storm, the peak and the partition when no two controllers share a machine?
