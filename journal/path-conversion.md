@@ -56,3 +56,5 @@ The switches have the current guide's other settings, among them the `tc` filter
 No frame was modified. The foreign rules were unchanged until the move, and the meter after it too. On the userspace datapath, the two forward paths through one transit switch were seen to share its rule.
 
 Two earlier attempts failed by my own wrong expectations, before the frames were counted: I listed Open vSwitch's internal table 254 as foreign, and expected a clean `status`, although a foreign meter in netquorum's range stays reported.
+
+A second run, on 2b9e3985, lost nothing either: 8,450 reserved and 6,342 foreign frames on the userspace datapath, and 20,871 and 16,012 on the kernel datapath.
