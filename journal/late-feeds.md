@@ -55,3 +55,10 @@ The standard run on 32 idle cores, seed 4405, three alternating runs of commit 5
 
 I expected the storm's tail to be the wait for a fresh view, as the earlier profile had found. With that wait shortened, the small run's commits took at most 1.1 s, and its installations up to 3.5 s, on healthy links too.
 Most of the remaining tail thus follows the commit, in the first 4 s, while the storm's restorations change rules. Whether those writes wait for a switch's rule rate or for the switch threads was not traced. The target of 400 ms is missed.
+
+## Partitions and failover
+
+`failure-scenario failover partition` with the change: 6 controllers, 1,200 switches, 300 requests/s, seed 4531, on 5 cores of a host with a load average of up to 146. One run, and none without the change. Both histories passed `check`.
+
+No request failed while two controllers were cut off, but the installed p99 reached 3.6 s in one interval, against a target of 2 s. Five of 18,615 requests timed out, all after the even split. All switches were reconciled 2.2 s after a pause; the target is 1.2 s.
+At this size no switch has all its controllers in the minority, so the run says nothing about the redialing that failed 2.7% of the requests on separate machines. A switch without an owner is not late, and this change does not help it.

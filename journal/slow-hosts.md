@@ -106,3 +106,6 @@ The verdict takes 5 s, so it misses the 3 s that the other slow hosts meet, and 
 
 Two runs of a sixth of the standard run, which saturate their cores, degraded nobody: no feed was late for five consecutive seconds. Neither the national case nor the logs of the standard run were examined with this change.
 An owner that is late for over 5 s only because one restoration fills its switch thread would be degraded too, and its switches would move in the middle of that restoration.
+
+`failure-scenario slow` at the same size, seed 4532, with a load average of 110 to 160 on the host: the delayed leader met its limit, no request failed, and the histories passed `check`. The follower with a tenth of a core **missed the limit**,
+with an installed p99 of 509 ms against a calm 76 ms. With this verdict and [the ages at a write's arrival](late-feeds.md) both switched off, it missed it too: 2,470 against 51 ms. The cause was not traced.
