@@ -44,7 +44,7 @@ Error Prone compiles into its own directory; in the shared one, an up-to-date pl
 | `datapath` | 909 s | `KernelDatapathTest` 593 s, in 33 tests of 7 to 77 s |
 | `audit` | | The group `faults` has 90 s of probes and 17 scenarios of about 20 s. `mixed` took 2 minutes and `notices` 70 s |
 | `cluster` | 2,220 s | `CompatibilityTest` 255 s, `DeploymentIT` 229 s, `MembershipTest` 224 s, `LocalClusterTest` 194 s |
-| `timed` | | `FailureScenariosClusterTest` 239 s and `BenchClusterTest`, which mostly wait for their schedules |
+| `timed` | 556 s | `BenchClusterTest` 285 s and `FailureScenariosClusterTest` 239 s, which mostly wait for their schedules |
 
 | Change | Gain by itself |
 |---|---|
@@ -64,4 +64,13 @@ Error Prone compiles into its own directory; in the shared one, an up-to-date pl
 
 ## Two cores
 
-The demo passed, with the build in 3 minutes 55 s.
+Each job runs in one JVM there. No test failed for lack of cores, although other work shared them.
+
+| Run | Result |
+|---|---|
+| The demo | Passed in 3 minutes 55 s, with the build |
+| `modules` | Passed in 223 s |
+| `controller` | Over 220 classes passed, in each of two runs that were stopped before their end |
+| `timed` | Passed in 12 minutes |
+| `cluster` | 32 classes ran in 42 minutes, and the run was stopped in the 33rd. Only `LauncherTest` failed: the host had only a loopback interface, so Netty added a warning to each command's output. That warning is now off |
+| `simulation`, `datapath`, `audit`, `checks` | Not repeated. `known-issues` is skipped below 4 cores |
