@@ -59,6 +59,33 @@ class RestorationPacingTest {
   }
 
   @Test
+  void lateConfirmationsDoNotDelayTheRemainderOfABurst() {
+    ScriptedCluster cluster =
+        new ScriptedCluster(
+            IntStream.range(0, 6)
+                .mapToObj(link -> "a%d b%d 9000 %d".formatted(link / 2, link / 2, 1 + link % 2))
+                .toArray(String[]::new));
+    for (int index = 0; index < 3030; index++) {
+      int pair = index < 30 ? 0 : index < 1530 ? 1 : 2;
+      cluster.reserve(1, "r" + index, "a" + pair, "b" + pair, 1);
+      cluster.advanceMillis(index % 500 == 0 ? 1 : 0);
+    }
+    cluster.advanceMillis(1000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(600);
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(30);
+    cluster.confirmsIngress = false;
+
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.setLinkState(4, LinkState.DOWN);
+    cluster.advanceMillis(50);
+    assertEquals(
+        List.of(1500L, 1500L), List.of(cluster.getBookedMbps(3), cluster.getBookedMbps(5)));
+  }
+
+  @Test
   void confirmationsOpenTheWindow() {
     ScriptedCluster cluster = createLoadedCluster(30_000);
     cluster.setLinkState(0, LinkState.DOWN);

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.restoration;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.function.IntSupplier;
@@ -31,7 +32,10 @@ final class RestorationWindow {
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final Supplier<FlowCacheLag> flowCacheLag;
+  private final IntSupplier baseSize;
   private final InFlightWindow window;
+  private int burstCount;
+  private long lastBurstNanos;
 
   /** The slots whose new path is not installed yet, with the time of the proposal. */
   private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
@@ -47,12 +51,35 @@ final class RestorationWindow {
     this.state = state;
     this.scheduler = scheduler;
     this.flowCacheLag = flowCacheLag;
-    window =
-        new InFlightWindow(() ->
+    baseSize =
+        () ->
             Math.ceilDiv(
                 Math.max(
                     MIN_CLUSTER_SIZE, state.getInventory().getSwitchCount() / SWITCHES_PER_ENTRY),
-                controllerCount.getAsInt()));
+                controllerCount.getAsInt());
+    window = new InFlightWindow(baseSize);
+  }
+
+  /**
+   * Returns how many more broken paths belong to the current burst, which may start whatever the
+   * latency. Otherwise a window that turns late in the middle of one failure would hold its last
+   * paths until the first ones, which wait for the busiest ingress, are confirmed.
+   */
+  int getBurstFreeCount() {
+    return InFlightWindow.BURST_FACTOR * baseSize.getAsInt() - getBurstCount();
+  }
+
+  /** Counts the proposals for {@code count} broken paths toward the current burst. */
+  void extendBurst(int count) {
+    if (count > 0) {
+      burstCount = Ints.saturatedCast((long) getBurstCount() + count);
+      lastBurstNanos = scheduler.getNanos();
+    }
+  }
+
+  /** A burst ends after the time for which a change may stay in the window. */
+  private int getBurstCount() {
+    return scheduler.getNanos() - lastBurstNanos > INSTALL_TIMEOUT_NANOS ? 0 : burstCount;
   }
 
   int getFreeCount() {

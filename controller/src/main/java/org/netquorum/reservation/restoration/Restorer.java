@@ -287,9 +287,11 @@ public final class Restorer
   }
 
   /** Returns how many more changes may be proposed now. */
-  private int computeFreeCount() {
+  private int computeFreeCount(boolean isRetry) {
     return Math.min(
-        window.getFreeCount(),
+        isRetry
+            ? window.getFreeCount()
+            : Math.max(window.getFreeCount(), window.getBurstFreeCount()),
         MAX_CLUSTER_PROPOSAL_COUNT / scanner.getLiveControllerCount() - proposalsBySlot.size());
   }
 
@@ -344,7 +346,7 @@ public final class Restorer
     }
 
     void requestBatch() {
-      if (!isPlanning && hasAdmittedSlots() && computeFreeCount() > 0) {
+      if (!isPlanning && hasAdmittedSlots() && computeFreeCount(isRetry) > 0) {
         isPlanning = true;
         scheduler.execute(this::submitBatch);
       }
@@ -361,7 +363,7 @@ public final class Restorer
     }
 
     private void submitBatch() {
-      int limit = Math.min(batchSize, computeFreeCount());
+      int limit = Math.min(batchSize, computeFreeCount(isRetry));
       while (records.size() < limit && hasAdmittedSlots()) {
         int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
         ReservationRecord record = state.getRecord(slot);
@@ -409,7 +411,9 @@ public final class Restorer
           .reversed()
           .forEach(record -> unplannedSlots.push(record.slot()));
       plans.forEach(plan -> plan.blockingLinks().forEach(reoptimizer::addBlockingLink));
+      int undecidedCount = proposalsBySlot.size();
       onPlanned.accept(bookings.getInventory().getRevision(), plans);
+      window.extendBurst(isRetry ? 0 : proposalsBySlot.size() - undecidedCount);
       finishBatch();
     }
 
