@@ -26,7 +26,7 @@ public final class InFlightWindow {
   private static final int LATE_BASE_FACTOR = 3;
 
   private static final int MIN_BASE_DIVISOR = 8;
-  public static final int BURST_FACTOR = 6;
+  private static final int BURST_FACTOR = 6;
   private static final int BUCKET_COUNT = 16;
   private static final long BUCKET_NANOS = TARGET_LATENCY_NANOS / BUCKET_COUNT;
 

@@ -101,22 +101,6 @@ class ConflictRepairTest {
     assertTrue(cluster.sumCounter(Counter.REPAIR_PATH) > 0);
   }
 
-  @Test
-  void restorationsThatRaceNeedNoSecondCommitAlthoughTheSearchPoolIsBusy() {
-    ScriptedCluster cluster =
-        createCluster(
-            IntStream.rangeClosed(0, 10)
-                .mapToObj(link -> "a b %d %d".formatted(link == 0 ? 1000 : 100, 1 + link))
-                .toArray(String[]::new));
-    IntStream.range(0, 500).forEach(index -> cluster.reserve(1, "r" + index, "a", "b", 2));
-    cluster.advanceMillis(1000);
-    cluster.leaderSearchNanos = 100_000_000;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(20);
-    IntStream.rangeClosed(1, 10).forEach(link -> assertEquals(100, cluster.getBookedMbps(link)));
-    assertEquals(0, cluster.sumCounter(Counter.RESTORE_CONFLICT));
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void noWriteConflictsOnAFullNetwork(long seed) {

@@ -59,33 +59,6 @@ class RestorationPacingTest {
   }
 
   @Test
-  void lateConfirmationsDoNotDelayTheRemainderOfABurst() {
-    ScriptedCluster cluster =
-        new ScriptedCluster(
-            IntStream.range(0, 6)
-                .mapToObj(link -> "a%d b%d 9000 %d".formatted(link / 2, link / 2, 1 + link % 2))
-                .toArray(String[]::new));
-    for (int index = 0; index < 3030; index++) {
-      int pair = index < 30 ? 0 : index < 1530 ? 1 : 2;
-      cluster.reserve(1, "r" + index, "a" + pair, "b" + pair, 1);
-      cluster.advanceMillis(index % 500 == 0 ? 1 : 0);
-    }
-    cluster.advanceMillis(1000);
-    cluster.confirmsIngress = false;
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(600);
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(30);
-    cluster.confirmsIngress = false;
-
-    cluster.setLinkState(2, LinkState.DOWN);
-    cluster.setLinkState(4, LinkState.DOWN);
-    cluster.advanceMillis(50);
-    assertEquals(
-        List.of(1500L, 1500L), List.of(cluster.getBookedMbps(3), cluster.getBookedMbps(5)));
-  }
-
-  @Test
   void confirmationsOpenTheWindow() {
     ScriptedCluster cluster = createLoadedCluster(30_000);
     cluster.setLinkState(0, LinkState.DOWN);
@@ -93,35 +66,6 @@ class RestorationPacingTest {
     assertEquals(30_000, cluster.getBookedMbps(1));
     assertEquals(30_000, cluster.sumCounter(Counter.RESTORE_MOVED));
     assertEquals(0, cluster.sumCounter(Counter.RESTORE_OUTDATED));
-  }
-
-  @Test
-  void pathsOfTheBusiestIngressAreProposedFirst() {
-    // Links 2n and 2n + 1 are the path and the detour from a<n>, and a9 has the most reservations.
-    ScriptedCluster cluster =
-        new ScriptedCluster(
-            IntStream.range(0, 40)
-                .mapToObj(link -> "a%d b%d 1000 %d".formatted(link / 2, link / 2, 1 + link % 2))
-                .toArray(String[]::new));
-    for (int index = 0; index < 1500; index++) {
-      int pair = index < 1200 ? index % 20 : 9;
-      cluster.reserve(1, "r" + index, "a" + pair, "b" + pair, 1);
-      cluster.advanceMillis(index % 100 == 0 ? 1 : 0);
-    }
-    cluster.advanceMillis(1000);
-    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
-    IntStream.range(0, 20).forEach(pair -> cluster.setLinkState(2 * pair, LinkState.DOWN));
-    cluster.advanceMillis(20);
-
-    // The 120 paths of a9 in each share fill its first two proposals, apart from the groups' turns.
-    for (int originId : List.of(1, 2, 3)) {
-      cluster.withheldProposals.stream()
-          .filter(sent -> sent.originId() == originId)
-          .limit(2)
-          .forEach(cluster::commit);
-    }
-    cluster.advanceMillis(10);
-    assertEquals(360, cluster.getBookedMbps(2 * 9 + 1));
   }
 
   @Test
@@ -133,18 +77,6 @@ class RestorationPacingTest {
     assertEquals(20, cluster.getBookedMbps(1));
     cluster.advanceMillis(10_000);
     assertEquals(30, cluster.getBookedMbps(1));
-  }
-
-  @Test
-  void noShareIsTakenOverWhileTheLogDecidesNoLocalProposal() {
-    ScriptedCluster cluster = createLoadedCluster(30);
-    cluster.leader.setWritable(false);
-    cluster.setLinkState(0, LinkState.DOWN);
-    cluster.advanceMillis(640);
-    cluster.leader.setWritable(true);
-    cluster.advanceMillis(100);
-    assertEquals(30, cluster.getBookedMbps(1));
-    assertEquals(0, cluster.sumCounter(Counter.RESTORE_OUTDATED));
   }
 
   @Test

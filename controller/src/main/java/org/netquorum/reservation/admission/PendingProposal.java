@@ -24,9 +24,6 @@ final class PendingProposal {
 
   long searchDeadlineNanos;
 
-  /** Whether this restoration has had its one search on the admission thread. */
-  boolean hasInlineSearch;
-
   /** Null until a refusal of this request is deferred. */
   RefusalDeferrals.@Nullable Deferral deferral;
 

@@ -18,13 +18,9 @@ import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
-import org.netquorum.routing.SearchBudget;
 
 /** Decides one change of a restoration: moves its record, renews a path, or marks it down. */
 final class RestorationRules {
-  /** A search on the admission thread then takes about as long as ten decisions, or less. */
-  private static final int INLINE_SEARCH_SWITCH_COUNT = 1024;
-
   private final DecisionLog log;
   private final ReplicaState state;
   private final PathRules pathRules;
@@ -88,7 +84,9 @@ final class RestorationRules {
       return;
     } else if (isOptional(change) && Routes.entersDrain(state.getInventory(), record, candidates)) {
       outcome = Outcome.CONFLICT;
-    } else if (candidates.isEmpty() && !hasCurrentInventory(pending)) {
+    } else if (candidates.isEmpty()
+        && pending.proposal.getRestore().getInventoryRevision()
+            != state.getInventory().getRevision()) {
       // The newer inventory may have a path.
       outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty() && !change.getIsEviction() && hasWorkingPath(record)) {
@@ -134,11 +132,6 @@ final class RestorationRules {
         pending.createContext(
             DecisionCause.values()[change.getCause()],
             change.hasCauseLink() ? change.getCauseLink() : DecisionContext.NO_LINK));
-  }
-
-  private boolean hasCurrentInventory(PendingProposal pending) {
-    return pending.proposal.getRestore().getInventoryRevision()
-        == state.getInventory().getRevision();
   }
 
   /** Only its origin can tell whether another route is an improvement too. */
@@ -198,38 +191,17 @@ final class RestorationRules {
         && pathRules.isValidPath(path.links(), record.demand());
   }
 
-  /**
-   * Returns whether a search takes over the decision. The losers of a mass restoration come faster
-   * than the pool can serve them, and compete for the same detours. A short search on this thread
-   * sees the exact bookings, and so loses no further race (journal/restoration-conflicts.md).
-   */
   private boolean trySearch(
       PendingProposal pending, ReservationRecord record, List<Route> candidates) {
     LinkBookings bookings = state.getBookings();
-    if (!record.canAddPath()) {
-      return false;
-    }
-    // The first search after a change of the inventory may have to build a path finder.
-    if (!pending.hasInlineSearch && hasCurrentInventory(pending)) {
-      pending.hasInlineSearch = true;
-      List<Route> routes =
-          SearchBudget.runWithinBudget(
-              SearchBudget.createSwitchBudget(INLINE_SEARCH_SWITCH_COUNT),
-              () -> pathSearch.findRestorationRoutes(bookings, record));
-      if (routes != null) {
-        if (!routes.isEmpty()) {
-          decideChange(pending, routes);
-        }
-        return !routes.isEmpty();
-      }
-    }
-    return searches.<List<Route>>trySearch(
-        pending,
-        search -> {
-          List<Route> routes = search.findRestorationRoutes(bookings, record);
-          return routes.isEmpty() ? null : routes;
-        },
-        routes -> decideChange(pending, routes),
-        () -> decideChange(pending, candidates));
+    return record.canAddPath()
+        && searches.<List<Route>>trySearch(
+            pending,
+            search -> {
+              List<Route> routes = search.findRestorationRoutes(bookings, record);
+              return routes.isEmpty() ? null : routes;
+            },
+            routes -> decideChange(pending, routes),
+            () -> decideChange(pending, candidates));
   }
 }

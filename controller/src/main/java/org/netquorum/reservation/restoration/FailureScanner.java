@@ -71,9 +71,6 @@ public final class FailureScanner implements ReservationTable.Listener {
 
     /** Returns whether so many records wait that a rescan would mostly find them again. */
     boolean hasBacklog();
-
-    /** Returns whether a change that was proposed before {@code nanos} is undecided. */
-    boolean hasProposalBefore(long nanos);
   }
 
   private final ReplicatedLog log;
@@ -216,8 +213,7 @@ public final class FailureScanner implements ReservationTable.Listener {
       needsScan = false;
       new Scan(share, sink::addAffected).submitTask();
     }
-    // While the local proposals wait in the log, an unchanged share is no sign of a stalled origin.
-    if (isRescanDue && mayRescan && !sink.hasProposalBefore(scheduler.getNanos() - RESCAN_NANOS)) {
+    if (isRescanDue && mayRescan) {
       sampleOtherShare();
     }
   }

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.restoration;
 
-import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.function.IntSupplier;
@@ -32,10 +31,7 @@ final class RestorationWindow {
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final Supplier<FlowCacheLag> flowCacheLag;
-  private final IntSupplier baseSize;
   private final InFlightWindow window;
-  private int burstCount;
-  private long lastBurstNanos;
 
   /** The slots whose new path is not installed yet, with the time of the proposal. */
   private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
@@ -51,35 +47,12 @@ final class RestorationWindow {
     this.state = state;
     this.scheduler = scheduler;
     this.flowCacheLag = flowCacheLag;
-    baseSize =
-        () ->
+    window =
+        new InFlightWindow(() ->
             Math.ceilDiv(
                 Math.max(
                     MIN_CLUSTER_SIZE, state.getInventory().getSwitchCount() / SWITCHES_PER_ENTRY),
-                controllerCount.getAsInt());
-    window = new InFlightWindow(baseSize);
-  }
-
-  /**
-   * Returns how many more broken paths belong to the current burst, which may start whatever the
-   * latency. Otherwise a window that turns late in the middle of one failure would hold its last
-   * paths until the first ones, which wait for the busiest ingress, are confirmed.
-   */
-  int getBurstFreeCount() {
-    return InFlightWindow.BURST_FACTOR * baseSize.getAsInt() - getBurstCount();
-  }
-
-  /** Counts the proposals for {@code count} broken paths toward the current burst. */
-  void extendBurst(int count) {
-    if (count > 0) {
-      burstCount = Ints.saturatedCast((long) getBurstCount() + count);
-      lastBurstNanos = scheduler.getNanos();
-    }
-  }
-
-  /** A burst ends after the time for which a change may stay in the window. */
-  private int getBurstCount() {
-    return scheduler.getNanos() - lastBurstNanos > INSTALL_TIMEOUT_NANOS ? 0 : burstCount;
+                controllerCount.getAsInt()));
   }
 
   int getFreeCount() {
@@ -96,11 +69,6 @@ final class RestorationWindow {
   /** Ends a change that leaves no path to install. */
   void endChange(long proposalNanos, boolean isCompleted) {
     window.recordEnd(proposalNanos, scheduler.getNanos(), isCompleted);
-  }
-
-  /** Ends a change whose latency must not narrow the window. */
-  void endUnmeasuredChange() {
-    endChange(scheduler.getNanos(), /* isCompleted= */ false);
   }
 
   /** Keeps the decided change of {@code slot} until {@link #onRecordSettled}. */
@@ -128,7 +96,7 @@ final class RestorationWindow {
       // Only a late confirmation shows a saturated switch. A silent one must not narrow the window.
       installationsBySlot.remove(slot);
       expiredSlots.set(slot);
-      endUnmeasuredChange();
+      endChange(scheduler.getNanos(), /* isCompleted= */ false);
     }
   }
 

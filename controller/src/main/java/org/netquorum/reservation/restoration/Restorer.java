@@ -53,14 +53,7 @@ import org.netquorum.runtime.WorkScheduler;
  */
 public final class Restorer
     implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
-  /** The changes of one proposal, and the searches of a first batch. */
   private static final int BATCH_SIZE = 64;
-
-  /**
-   * Batches of restorations grow to this size while all their searches fit the time of a batch.
-   * Each batch waits twice for the state thread, which is busy with the moves of all shares.
-   */
-  private static final int MAX_BATCH_SIZE = 1024;
 
   /** Per record and {@link #STALE_RETRY_PERIOD_NANOS}. After further refusals it awaits a scan. */
   private static final int MAX_IMMEDIATE_RETRY_COUNT = 3;
@@ -181,7 +174,7 @@ public final class Restorer
           scanner.getShare(),
           slot ->
               reoptimizedRecords.slots.addSlot(
-                  /* priority= */ 0, /* group= */ 0, /* source= */ 0, slot));
+                  /* priority= */ 0, /* group= */ 0, slot));
     }
   }
 
@@ -193,8 +186,7 @@ public final class Restorer
         PathStage.DETECTED.log(record.slot());
       }
       // Records with the same failed link, or else the same source, tend to fail alike.
-      int source = record.demand().source();
-      int group = action.link() == RestorationAction.NO_LINK ? ~source : action.link();
+      int group = action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
       int slot = record.slot();
       int priority = record.demand().options().priority();
       switch (action.kind()) {
@@ -206,11 +198,11 @@ public final class Restorer
         }
         case PROTECT -> {
           if (protectionRetries.tryStartAttempt(slot)) {
-            unprotectedRecords.slots.addSlot(priority, group, source, slot);
+            unprotectedRecords.slots.addSlot(priority, group, slot);
           }
         }
-        case RESTORE -> brokenRecords.slots.addSlot(priority, group, source, slot);
-        default -> retriedRecords.slots.addSlot(/* priority= */ 0, group, source, slot);
+        case RESTORE -> brokenRecords.slots.addSlot(priority, group, slot);
+        default -> retriedRecords.slots.addSlot(/* priority= */ 0, group, slot);
       }
       requestBatches();
     }
@@ -260,11 +252,6 @@ public final class Restorer
     return brokenRecords.slots.containsSlot(slot) || proposalsBySlot.containsKey(slot);
   }
 
-  @Override
-  public boolean hasProposalBefore(long nanos) {
-    return proposalsBySlot.values().stream().anyMatch(batch -> batch.proposalNanos - nanos < 0);
-  }
-
   /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
   private void retryWaitingRecords() {
     pathHealth.removeIncompletePathsBefore(scheduler.getNanos() - MISSING_RULE_TIMEOUT_NANOS);
@@ -287,11 +274,9 @@ public final class Restorer
   }
 
   /** Returns how many more changes may be proposed now. */
-  private int computeFreeCount(boolean isRetry) {
+  private int computeFreeCount() {
     return Math.min(
-        isRetry
-            ? window.getFreeCount()
-            : Math.max(window.getFreeCount(), window.getBurstFreeCount()),
+        window.getFreeCount(),
         MAX_CLUSTER_PROPOSAL_COUNT / scanner.getLiveControllerCount() - proposalsBySlot.size());
   }
 
@@ -306,7 +291,7 @@ public final class Restorer
 
   /** Slots that wait for a search. One batch of them at a time is a job of the search pool. */
   private final class PlanningQueue implements Job {
-    final RestorationQueue slots;
+    final FairSlotQueue slots = new FairSlotQueue();
     private final RestorationPlanner planner;
     private final Purpose purpose;
     private final boolean isRetry;
@@ -316,7 +301,6 @@ public final class Restorer
     private final BiConsumer<Long, List<Plan>> onPlanned;
 
     private boolean isPlanning;
-    private int batchSize = BATCH_SIZE;
 
     /** A stack of the slots for which the last batch had no time. They come first. */
     private final IntArrayList unplannedSlots = new IntArrayList();
@@ -339,14 +323,12 @@ public final class Restorer
       this.onPlanned = onPlanned;
       this.purpose = purpose;
       isRetry = purpose != Purpose.RESTORATION;
-      slots =
-          new RestorationQueue(isRetry ? null : source -> state.getIndex().countFromSwitch(source));
       planner = new RestorationPlanner(scheduler, pathPlanner);
       workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
     }
 
     void requestBatch() {
-      if (!isPlanning && hasAdmittedSlots() && computeFreeCount(isRetry) > 0) {
+      if (!isPlanning && hasAdmittedSlots() && computeFreeCount() > 0) {
         isPlanning = true;
         scheduler.execute(this::submitBatch);
       }
@@ -363,7 +345,7 @@ public final class Restorer
     }
 
     private void submitBatch() {
-      int limit = Math.min(batchSize, computeFreeCount(isRetry));
+      int limit = Math.min(BATCH_SIZE, computeFreeCount());
       while (records.size() < limit && hasAdmittedSlots()) {
         int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
         ReservationRecord record = state.getRecord(slot);
@@ -401,19 +383,12 @@ public final class Restorer
                   || (isRetry && areSearchesFailing)
               ? WorkClass.BACKGROUND
               : WorkClass.RESTORATION;
-      slots.setSearchesFailing(areSearchesFailing);
-      batchSize =
-          isRetry || areSearchesFailing
-              ? BATCH_SIZE
-              : Math.clamp(2L * plans.size(), BATCH_SIZE, MAX_BATCH_SIZE);
       records
           .subList(plans.size(), records.size())
           .reversed()
           .forEach(record -> unplannedSlots.push(record.slot()));
       plans.forEach(plan -> plan.blockingLinks().forEach(reoptimizer::addBlockingLink));
-      int undecidedCount = proposalsBySlot.size();
       onPlanned.accept(bookings.getInventory().getRevision(), plans);
-      window.extendBurst(isRetry ? 0 : proposalsBySlot.size() - undecidedCount);
       finishBatch();
     }
 
@@ -648,9 +623,8 @@ public final class Restorer
     // A lack of memory or labels lasts, so only the next scan retries it.
     boolean isExhausted = outcome == Outcome.STATE_FULL || outcome == Outcome.LABELS_EXHAUSTED;
     if (record != null && !isMarkedDown && !isExhausted && pathHealth.needsPath(record)) {
-      // The change lost a race, or its new path has failed already. The refusals of a burst end
-      // before its first confirmation, so late ones would close the window on their own retries.
-      window.endUnmeasuredChange();
+      // The change lost a race, or its new path has failed already.
+      window.endChange(batch.proposalNanos, /* isCompleted= */ false);
       if (isMoved || refusalCountsBySlot.addTo(slot, 1) < MAX_IMMEDIATE_RETRY_COUNT) {
         addAffected(record);
       }
