@@ -172,9 +172,7 @@ public final class Restorer
       reoptimizer.selectSlots(
           scheduler.getNanos(),
           scanner.getShare(),
-          slot ->
-              reoptimizedRecords.slots.addSlot(
-                  /* priority= */ 0, /* group= */ 0, slot));
+          slot -> reoptimizedRecords.slots.addSlot(/* priority= */ 0, /* group= */ 0, slot));
     }
   }
 
@@ -186,7 +184,8 @@ public final class Restorer
         PathStage.DETECTED.log(record.slot());
       }
       // Records with the same failed link, or else the same source, tend to fail alike.
-      int group = action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
+      int group =
+          action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
       int slot = record.slot();
       int priority = record.demand().options().priority();
       switch (action.kind()) {
