@@ -1,9 +1,20 @@
 package org.netquorum.consensus.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.netquorum.consensus.wire.PeerMessage;
 
-/** No controller reports a fork, and a process exits only if its member has had a second one. */
+/**
+ * No controller reports a fork, and a process exits only if its member has had a second one, or if
+ * the scenario expects that exit.
+ */
 final class NoFalseAlarms implements Invariant {
+  private final Set<Integer> expectedExitIds = new HashSet<>();
+
+  void allowOneExit(int id) {
+    expectedExitIds.add(id);
+  }
+
   @Override
   public void onSend(SimulatedController sender, PeerMessage message) {
     InvariantViolation.check(
@@ -15,7 +26,8 @@ final class NoFalseAlarms implements Invariant {
   @Override
   public void onExit(SimulatedController controller, String reason) {
     InvariantViolation.check(
-        controller.wasCloned() && reason.contains("replaces this one"),
+        expectedExitIds.remove(controller.getId())
+            || (controller.wasCloned() && reason.contains("replaces this one")),
         this,
         () -> "c" + controller.getId() + " exited: " + reason);
   }

@@ -23,6 +23,7 @@ public final class SimulatedCluster {
   private final CommittedLogAgreement committedLog;
   private final List<SimulatedController> controllers = new ArrayList<>();
   private final SimulatedNetwork network;
+  private final NoFalseAlarms noFalseAlarms = new NoFalseAlarms();
   private List<Invariant> invariants;
 
   /** The second hosts of members. */
@@ -40,7 +41,7 @@ public final class SimulatedCluster {
     invariants =
         List.of(
             new SingleLeader(),
-            new NoFalseAlarms(),
+            noFalseAlarms,
             new RecordedPromises(),
             new MonotonicIndexes(),
             committedLog,
@@ -154,6 +155,11 @@ public final class SimulatedCluster {
 
   DurableCopies getCopies() {
     return copies;
+  }
+
+  /** The next exit of controller {@code id} is no violation. All other checks stay active. */
+  void allowOneExit(int id) {
+    noFalseAlarms.allowOneExit(id);
   }
 
   void disableInvariants() {

@@ -77,7 +77,7 @@ class UpgradeScenarioTest {
   @Test
   void oldMemberWithAWipedDiskExitsBeforeItStoresAnything() {
     finalizeUpgrade();
-    scenario.cluster.disableInvariants();
+    scenario.cluster.allowOneExit(3);
     releasesById.put(3, OLD_RELEASE);
     scenario.restartControllers(List.of(3), SimulatedController::wipeDisk);
     assertEquals(
@@ -91,7 +91,7 @@ class UpgradeScenarioTest {
   @Test
   void wipedMemberWhoseReleaseHasDroppedTheClusterVersionExits() {
     installRelease(NEW_RELEASE, 1, 2);
-    scenario.cluster.disableInvariants();
+    scenario.cluster.allowOneExit(3);
     var laterRelease = new VersionRange(5, 6);
     releasesById.put(3, laterRelease);
     scenario.restartControllers(List.of(3), SimulatedController::wipeDisk);
@@ -103,7 +103,7 @@ class UpgradeScenarioTest {
   @Test
   void oldControllerCannotJoin() {
     finalizeUpgrade();
-    scenario.cluster.disableInvariants();
+    scenario.cluster.allowOneExit(4);
     scenario.awaitFailure(
         scenario
             .getAdministration(1)
