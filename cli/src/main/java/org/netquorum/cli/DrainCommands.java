@@ -83,7 +83,11 @@ final class DrainCommands {
           break;
         }
         if (unchangedCount == 0) {
-          command.commandLine().getErr().printf("%d reservations remain%n", previousCount).flush();
+          command
+              .commandLine()
+              .getErr()
+              .printf("Reservations remaining: %d%n", previousCount)
+              .flush();
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         response = client.listDrains();
@@ -107,10 +111,10 @@ final class DrainCommands {
         Drain drain = response.getDrains(0);
         List<String> ids = drain.getRemainingIdsList();
         output.printf(
-            "%d reservations %s, and keep forwarding%s:%n",
-            drain.getRemainingCount(),
+            "Reservations that %s, and keep forwarding: %d%s%n",
             drain.getBlocked() ? "cannot move" : "have not moved for a minute",
-            ids.size() < drain.getRemainingCount() ? "; " + ids.size() + " of them" : "");
+            drain.getRemainingCount(),
+            ids.size() < drain.getRemainingCount() ? " (" + ids.size() + " listed)" : "");
         Table table = new Table("ID");
         ids.forEach(table::addRow);
         table.print(output);
@@ -133,7 +137,7 @@ final class DrainCommands {
     @Override
     void printResponse(ListDrainsResponse response, PrintWriter output) {
       output.printf(
-          "The drain has ended, and paths return within two minutes. %d other drains remain.%n",
+          "The drain has ended, and paths return within two minutes. Other drains: %d%n",
           response.getDrainsCount());
     }
   }

@@ -110,7 +110,8 @@ class RemovalTest {
     String output = cluster.runCommand("topology", "drain", "a", "1").assertSuccess();
     assertTrue(output.matches("(?s).*a:1 +b:\\d +0 +EMPTY.*"), output);
     waitForPath(cluster, "a", "d", "c");
-    cluster.runCommand("topology", "undrain", "a", "1").assertSuccess();
+    output = cluster.runCommand("topology", "undrain", "a", "1").assertSuccess();
+    assertTrue(output.contains("Other drains: 0"), output);
     URI url = cluster.getUrl("c2").resolve("/v1/drains?switch=d");
     HttpRequest start =
         HttpRequest.newBuilder(url).PUT(HttpRequest.BodyPublishers.noBody()).build();
