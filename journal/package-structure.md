@@ -61,8 +61,8 @@ providers and the public client API. The scan of protobuf fields found one that 
 read, `LoadSample.epoch`; it stays, since it is part of a released peer message. The other unread
 fields belong to migrations, to hand-written decoders, or to the emulator's interface for tests.
 
-Ten members were deleted. Still unused are `EncodedRecord.hasPath`, `BlockLog.Leadership.appliedIndex`,
-`BlockLog.TailEntry.term` and `LogStatus.queuedBytes`. The last has no reader, but is part of the
+Ten members were deleted, and later also `EncodedRecord.hasPath`, `BlockLog.Leadership.appliedIndex`
+and `BlockLog.TailEntry.term`. `LogStatus.queuedBytes` has no reader either, but is part of the
 comparison that decides when the log's view is published, so its deletion would change timing.
 
 What only tests call stays where it exposes private state to an assertion

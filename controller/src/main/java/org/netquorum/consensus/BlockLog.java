@@ -22,26 +22,20 @@ public interface BlockLog {
    * StateMachine#skipLostIdentifiers}.
    */
   record TailEntry(
-      long index,
-      long term,
-      StateClass stateClass,
-      ByteString body,
-      OptionalLong recoveryTimeMicros) {
-    public TailEntry(long index, long term, StateClass stateClass, ByteString body) {
-      this(index, term, stateClass, body, OptionalLong.empty());
+      long index, StateClass stateClass, ByteString body, OptionalLong recoveryTimeMicros) {
+    public TailEntry(long index, StateClass stateClass, ByteString body) {
+      this(index, stateClass, body, OptionalLong.empty());
     }
   }
 
   /**
    * The log that the first block of a producer continues.
    *
-   * @param appliedIndex the last entry that the copied state includes
-   * @param tail every command and block after {@code appliedIndex}, in log order
+   * @param tail every command and block that the copied state does not include, in log order
    * @param lastIndex the last entry of the log; every new block gets a higher index
    * @param predecessorId the {@code predecessorId} of the first block
    */
-  record Leadership(
-      long term, long appliedIndex, List<TailEntry> tail, long lastIndex, long predecessorId) {}
+  record Leadership(long term, List<TailEntry> tail, long lastIndex, long predecessorId) {}
 
   /**
    * Creates the blocks. Starts and ends alternate, and no method is called inside {@link #append}.
@@ -50,8 +44,8 @@ public interface BlockLog {
    */
   interface Producer<S> {
     /**
-     * Called on the <b>state thread</b>, when exactly the entries through {@link
-     * Leadership#appliedIndex} are applied. The copy is discarded if the leadership ends first.
+     * Called on the <b>state thread</b>, when exactly the entries before {@link Leadership#tail}
+     * are applied. The copy is discarded if the leadership ends first.
      */
     S copyState();
 

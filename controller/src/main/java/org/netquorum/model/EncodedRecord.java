@@ -506,14 +506,6 @@ public sealed class EncodedRecord permits RecordBuffer {
     return false;
   }
 
-  public final boolean hasPath(long pathRevision) {
-    int path = getFirstPath();
-    while (path < getLength() && getPathRevision(path) != pathRevision) {
-      path = getNextPath(path);
-    }
-    return path < getLength();
-  }
-
   public final int getHopCount(int path) {
     return data[offset + path + PATH_FLAGS] >>> HOP_COUNT_SHIFT;
   }

@@ -104,10 +104,10 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
   private <S> void startProducer(Producer<S> started) {
     List<TailEntry> tail = new ArrayList<>();
     for (Entry entry : uncommittedEntries) {
-      tail.add(new TailEntry(entry.index(), term, StateClass.RESERVATION, entry.body()));
+      tail.add(new TailEntry(entry.index(), StateClass.RESERVATION, entry.body()));
     }
     isLeading = true;
-    var leadership = new Leadership(++term, lastIndex - tail.size(), tail, lastIndex, lastIndex);
+    var leadership = new Leadership(++term, tail, lastIndex, lastIndex);
     execute(() -> started.onLeadershipStarted(leadership, started.copyState()));
   }
 

@@ -45,11 +45,7 @@ public final class BlockQueue {
     long appliedIndex = replica.commitTracker().getDeliveredIndex();
     var leadership =
         new BlockLog.Leadership(
-            log.getCurrentTerm(),
-            appliedIndex,
-            listTail(appliedIndex),
-            log.getLastIndex(),
-            lastBlockId);
+            log.getCurrentTerm(), listTail(appliedIndex), log.getLastIndex(), lastBlockId);
     replica.state().execute(() -> channel.startProducer(leadership));
   }
 
@@ -115,15 +111,11 @@ public final class BlockQueue {
         Command command = payload.getCommand();
         tail.add(
             new BlockLog.TailEntry(
-                index,
-                entry.term(),
-                StrongClasses.ALL.get(command.getStateClass()),
-                command.getBody()));
+                index, StrongClasses.ALL.get(command.getStateClass()), command.getBody()));
       } else if (payload.hasRecoveryTimeMicros()) {
         tail.add(
             new BlockLog.TailEntry(
                 index,
-                entry.term(),
                 StateClass.OWNERSHIP,
                 ByteString.EMPTY,
                 OptionalLong.of(payload.getRecoveryTimeMicros())));
