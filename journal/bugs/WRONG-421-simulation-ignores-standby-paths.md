@@ -17,5 +17,5 @@ It lists a reservation only if its path in use changes.
 Eight of those scenarios were repeated. Two kinds of difference remain: paths that returned to better routes meanwhile, and a service between two ports of the failed switch.
 That is listed as down, since it loses its traffic, but stays `INSTALLED` with the fault `SWITCH_UNREACHABLE`.
 
-**Tests.** In `FailureImpactTest`: `failedStandbyPathFreesItsOtherLinks` and `victimThatLosesOnlyItsStandbyPathStays`.
-The third case needs a fourth route, which that fixture lacks. Both of its occurrences on the cluster are now predicted.
+**Tests.** In `FailureImpactTest`: `failedStandbyPathFreesItsOtherLinks`, `victimThatLosesOnlyItsStandbyPathStays` and `pathThatBlocksEveryNewStandbyPathMoves`.
+Both occurrences of the third case on the cluster are now predicted.

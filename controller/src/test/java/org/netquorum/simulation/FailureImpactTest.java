@@ -102,6 +102,26 @@ class FailureImpactTest extends ThreeRouteFixture {
     assertPrediction(FIRST_LINK_OF_Y, Set.of("winner"), Set.of());
   }
 
+  @Test
+  void pathThatBlocksEveryNewStandbyPathMoves() {
+    // The shortest path, a-x-y-b, shares a link with both a-x-b and a-y-b.
+    Topology.Builder topology = createTopology(/* delayOfYMicros= */ 1000);
+    topology.getLinksBuilder(FIRST_LINK_OF_X + 1).setDelayUs(3000);
+    topology.getLinksBuilder(FIRST_LINK_OF_Y).setDelayUs(3000);
+    topology
+        .addLinksBuilder()
+        .setSource("x")
+        .setSourcePort(3)
+        .setTarget("y")
+        .setTargetPort(3)
+        .setCapacityMbps(1000)
+        .setDelayUs(500);
+    startCluster(/* seed= */ 1, topology.build());
+    reserve(createProtected("protected", 10).build());
+    assertEquals(Map.of("protected", "axyb"), readPaths());
+    assertPrediction(FIRST_LINK_OF_Z, Set.of("protected"), Set.of());
+  }
+
   private static ReserveRequest.Builder createProtected(String id, long bandwidthMbps) {
     return createRequest(id, bandwidthMbps, 6000).toBuilder().setProtection(Protection.STANDBY);
   }

@@ -28,13 +28,14 @@ abstract class ThreeRouteFixture {
   private static final List<String> TRANSIT_IDS = List.of("x", "y", "z");
   static final int FIRST_LINK_OF_X = 0;
   static final int FIRST_LINK_OF_Y = 2;
+  static final int FIRST_LINK_OF_Z = 4;
   static final long TWO_MINUTES_MILLIS = 120_000;
 
   SimulatedDeployment deployment;
   final List<Reservation> watched = new ArrayList<>();
   final List<String> losses = new ArrayList<>();
 
-  void startCluster(long seed, long delayOfYMicros) {
+  static Topology.Builder createTopology(long delayOfYMicros) {
     Topology.Builder topology = Topology.newBuilder();
     List.of("a", "b", "x", "y", "z").forEach(id -> topology.addNodesBuilder().setId(id));
     for (int port = 1; port <= 3; port++) {
@@ -49,9 +50,16 @@ abstract class ThreeRouteFixture {
             .setDelayUs(port == 2 ? delayOfYMicros : port * 1000L);
       }
     }
+    return topology;
+  }
+
+  void startCluster(long seed, long delayOfYMicros) {
+    startCluster(seed, createTopology(delayOfYMicros).build());
+  }
+
+  void startCluster(long seed, Topology topology) {
     deployment =
-        new SimulatedDeployment(
-            DeploymentSettings.create(3, topology.build()), new SplittableRandom(seed));
+        new SimulatedDeployment(DeploymentSettings.create(3, topology), new SplittableRandom(seed));
     deployment.loadInventory();
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
       simulatedSwitch.setControllers(MEMBER_IDS);
