@@ -1,6 +1,7 @@
 package org.netquorum.operations;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.operations.Polling.waitUntil;
 import static org.netquorum.operations.TestCluster.CONTROLLERS;
@@ -182,6 +183,11 @@ class RollingUpgradeTest extends ClusterUnderLoad {
           status -> status.getProblemsList().contains(problem));
     }
     assertEquals(0, cluster.connect(id).getStatus().getAppliedIndex());
+    String problems = cluster.connect(id).getStatus().getProblemsList().toString();
+    assertTrue(problems.contains("its release is older than the cluster version"), problems);
+    assertFalse(problems.contains("restore a backup") || problems.contains("no leader"), problems);
+    problems = cluster.connect("c1").getStatus().getProblemsList().toString();
+    assertFalse(problems.contains("its release is older"), problems);
   }
 
   private void assertStartRefused(String id, VersionRange release, String expectedMessage)

@@ -61,6 +61,11 @@ public final class MemberTransport implements PeerTransport {
   }
 
   @Override
+  public boolean isReleaseOutdated() {
+    return transport.isReleaseOutdated();
+  }
+
+  @Override
   public List<String> getProblems() {
     return transport.getProblems();
   }

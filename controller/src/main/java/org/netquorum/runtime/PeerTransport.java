@@ -28,6 +28,9 @@ public interface PeerTransport {
   /** Returns the range in the peer's last handshake, even a refused one, or null. */
   @Nullable VersionRange findSupportedVersions(int peerId);
 
+  /** Returns whether a handshake has shown a cluster version above this release's range. */
+  boolean isReleaseOutdated();
+
   /** Returns the setting of the peer's last connected process, or 0 ms if none has connected. */
   FlowCacheLag getConfiguredLag(int peerId);
 }

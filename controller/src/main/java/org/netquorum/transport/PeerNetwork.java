@@ -140,6 +140,11 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
   }
 
   @Override
+  public boolean isReleaseOutdated() {
+    return settings.versions().isReleaseOutdated();
+  }
+
+  @Override
   public List<String> getProblems() {
     return settings.problems().listProblems();
   }

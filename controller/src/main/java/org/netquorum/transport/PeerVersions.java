@@ -14,6 +14,7 @@ final class PeerVersions {
   private final VersionRange supportedVersions;
   private final Map<Integer, VersionRange> rangesById = new ConcurrentHashMap<>();
   private volatile IntSupplier clusterVersion = () -> 0;
+  private volatile boolean isReleaseOutdated;
 
   PeerVersions(VersionRange supportedVersions) {
     this.supportedVersions = supportedVersions;
@@ -25,6 +26,10 @@ final class PeerVersions {
 
   @Nullable VersionRange findRange(int peerId) {
     return rangesById.get(peerId);
+  }
+
+  boolean isReleaseOutdated() {
+    return isReleaseOutdated;
   }
 
   Hello.Builder addVersions(Hello.Builder hello) {
@@ -46,6 +51,9 @@ final class PeerVersions {
     String peerName = Member.formatId(hello.getSenderId());
     String localName = Member.formatId(hello.getReceiverId());
     int version = Math.max(clusterVersion.getAsInt(), hello.getClusterVersion());
+    if (version > supportedVersions.max()) {
+      isReleaseOutdated = true; // Permanent, since the cluster version never decreases.
+    }
     if (version > peerVersions.max()) {
       throw new IOException(peerVersions.describeExclusion(peerName, version));
     }

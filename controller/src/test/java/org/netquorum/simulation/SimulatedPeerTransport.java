@@ -101,6 +101,11 @@ final class SimulatedPeerTransport implements PeerTransport {
   }
 
   @Override
+  public boolean isReleaseOutdated() {
+    return false;
+  }
+
+  @Override
   public List<String> getProblems() {
     return List.of();
   }

@@ -152,7 +152,14 @@ public final class StatusReporter {
       }
     }
     descriptorProblem.ifPresent(status::addProblems);
-    status.addAllProblems(quorum.describeProblems()).addAllProblems(peers.getProblems());
+    if (peers.isReleaseOutdated()) {
+      // The refused peers look dead, so the remedies for a lost quorum would be wrong.
+      status.addProblems(
+          "this controller cannot join, since its release is older than the cluster version; upgrade it");
+    } else {
+      status.addAllProblems(quorum.describeProblems());
+    }
+    status.addAllProblems(peers.getProblems());
     if (status.getCaughtUp()) {
       addNetworkProblems(status, scan, grant);
     } else {
