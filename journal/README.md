@@ -82,6 +82,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [restoration-pacing](restoration-pacing.md): what slowed a mass restoration, including the staleness that it causes itself.
 - [restoration-order](restoration-order.md): priorities hold across controllers, and failed searches are remembered by their cut.
 - [restoration-on-segments](restoration-on-segments.md): the machine, not the window, limited restoration.
+- [busiest-ingress-first](busiest-ingress-first.md): restoring the busiest ingress first showed no gain in the standard run, and was reverted.
 - [ingress-indirection](ingress-indirection.md): groups at the ingress would save at most 21% of its changes, and were not built.
 - [port-gates](port-gates.md): a drop rule at the neighbor frees the paths of a dead ingress.
 - [drains-and-reoptimization](drains-and-reoptimization.md): a drain is an attribute of the inventory, and paths return after a repair.

@@ -45,7 +45,7 @@ Wrong guesses: the launcher's check of the sources (819 in a checkout, 827 witho
 | A class path of the needed jars only | 408 | 354 | Yes |
 | Initializing Jackson and gRPC on other threads | 433 | 313 | Yes. The earlier attempt had no idle cores |
 | Native reflection instead of generated method handles | 342 | 313 | Yes, for commands with small responses |
-| No epoll library and no flight recorder events in Netty | 336 | 313 | Yes, though an earlier round showed no gain (595 to 621) |
+| No epoll library and no flight recorder events in Netty | 336 | 313 | Yes, though an earlier measurement showed no gain (595 to 621) |
 | One compiler thread instead of three | 310 | 313 | Yes: 5 to 9% less CPU time |
 | `-XX:CompileThresholdScaling=5`; `-Xint` | 491 | 517; 966 | No |
 | Replaying the client cache's compilations | 354 | 412 | No |

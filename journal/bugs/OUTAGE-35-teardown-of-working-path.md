@@ -1,6 +1,6 @@
 # OUTAGE-35: restoration tears down a working path
 
-**Found by** an independent tester of the data plane fixes, on Open vSwitch.
+**Found by** an independent model tester of the data plane fixes, on Open vSwitch.
 
 **How it showed.** A link with two reservations failed, and their destination had one free table entry. One reservation delivered on its new path, was then marked `DOWN`, and dropped
 every packet for 1.6 to 7.7 s.

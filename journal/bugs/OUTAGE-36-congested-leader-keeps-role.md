@@ -1,6 +1,6 @@
 # OUTAGE-36: a leader with a congested uplink keeps its role
 
-**Found by** an independent tester of the fix of OUTAGE-2.
+**Found by** an independent model tester of the fix of OUTAGE-2.
 
 **How it showed.** The leader of three controllers had an uplink of 1 Mbit/s, and an inventory of 3 MB was loaded. No write committed for 10 to 18 s, although the followers had an intact link.
 

@@ -1,6 +1,6 @@
 # WRONG-39: a slow watcher that uses plain gRPC gets old link states (open)
 
-**Found by** an independent tester of the clients: a Python watcher that took 500 ms per message read `UP` 22 s after a failure, with `age_ms` of at most 199.
+**Found by** an independent model tester of the clients: a Python watcher that took 500 ms per message read `UP` 22 s after a failure, with `age_ms` of at most 199.
 
 **Cause.** `ViewWatch` sends while the stream is ready, and the client's HTTP/2 window (1 to 4 MiB) holds over 20,000 renewals. They wait in the client's gRPC
 library with the age that they were sent with. WRONG-3 fixed this in the Java client only.
