@@ -175,10 +175,12 @@ class ClientLimitsTest {
     }
   }
 
-  private static <Q, R> void callWithoutReading(
+  private <Q, R> void callWithoutReading(
       ManagedChannel channel, MethodDescriptor<Q, R> method, Q request) {
     ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
     call.start(new ClientCall.Listener<>() {}, new Metadata());
+    // gRPC retains the unread messages of a closed connection until they are requested.
+    resources.add(() -> call.request(Integer.MAX_VALUE));
     call.sendMessage(request);
     call.halfClose();
   }
