@@ -179,6 +179,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [membership-model](membership-model.md): Spin finds the fork that old disks cause after a membership change.
 - [history-checking](history-checking.md): recording 40,000 requests per second, and checking them in seconds.
 - [promise-audit](promise-audit.md): a second client and checker, written from the promises alone.
+- [promise-audit-0.4.0](promise-audit-0.4.0.md): each promise of 0.4.0 with its evidence from recorded histories, and those that had none.
 - [reservation-review](reservation-review.md): what reading found where reservations meet the real log.
 - [changed-tests-review](changed-tests-review.md): which changes had weakened a test.
 - [external-assumptions](external-assumptions.md): beliefs about OpenFlow, Open vSwitch, gRPC and Netty, checked against their sources.
