@@ -351,3 +351,20 @@ It saw 122 `NO_PATH` refusals and 665 switchovers. No run of the reference size 
 | `ReturnSweepTest` | Stricter: a busy log may delay a sweep by 14 s instead of 210 s, and the pace is checked midway |
 | `ChangeFeedTest`, `OwnerFeedTest`, `StallTimeoutTest`, `CooperativeScansTest` | They follow new interfaces, with the same expected values. The last one ends the sharing of blocks by closing a copy, as the code now does, instead of by time |
 | `SwitchCertificateTest`, `UserspaceDatapathTest`, `TestCluster`, `failure-scenario` | Extracted helpers and additional cases |
+
+## Last review before release 0.4.0
+
+Another independent model tester read these changes since 9f978fd3, up to ffb99fb0. Nobody else has checked its two changes.
+
+| Test | Verdict |
+|---|---|
+| Three cases of `UpgradeScenarioTest` | Weaker than the other scenarios: they disabled all seven invariants to permit one exit. They now permit only that exit, whose reason they assert. Run: they pass with all invariants |
+| `CooperativeScansTest` | A gap: it encoded for one grant only, although the comparison of grants is all that keeps a shared encoding from another token's watch. A new case alternates the grants |
+| `ChangeFeedTest`, `OwnerFeedTest` | As strict: the same elements and expected values through the new interfaces |
+| `StallTimeoutTest` | As strict. Its scheduler now runs a delayed task at once, so each watcher has its own copy, and all 113 must still be closed. It does not stall watchers that share a copy |
+| `ClientProgressTest`, the proxy case | As strict. The loop also ends at a request, which reaches the second controller only on a new connection. The bound of 16 calls stays |
+| `DeploymentIT` | As strict. The tests share the installation, and each keeps its own network and cluster directory |
+| `OrderSearch` | As strict: enabling, abandonment, pruning and the limit are the same, and the two filters of a round partition the enabled steps. The comparison with all permutations has no `predecessor`; one directed case has |
+| The compatibility tests | As strict. The emulator's certificate is now issued explicitly; it came from the current `init` before, never from a fixture. No test uses a shared key that an earlier release wrote |
+| `failure-scenario` | An extracted function and a new scenario; no threshold changed |
+| `RestorationQueueTest`, `RestorationPacingTest`, a case of `ConflictRepairTest` | Deleted with the reverted design that had added them. No test of 9f978fd3 was lost |

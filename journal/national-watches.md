@@ -63,3 +63,19 @@ The run with failures spent 3.7 s of one 5 s sample in the collector, and two of
 Young collections took up to 227 ms during the transfers. A thousand *unfiltered* watchers were not run.
 
 **Wrong guess.** I expected a filtered scan to cost 20 ms, and 333 of them to be harmless. Each record costs about two cache misses, and the scans delayed the full transfers, with which they take turns.
+
+## An independent test of the sharing
+
+A model tester that wrote none of it read the code of ffb99fb0, and watched three controller processes with TLS. Three tenants had the same 700 ids, and each id had one writer, which kept the expected state.
+The watchers had a tenant's, an operator's or a reader's token, with and without `id_prefix`. Some kept their stream, some resumed on random controllers, some read slowly, and some started anew each time.
+Each event was checked for its tenant, id, order and repetition, and against the replies before its stream. After each round of writes, every watcher had to equal the expected state.
+
+| Run | Watchers | Rounds | Streams | Events | Violations |
+|---|---|---|---|---|---|
+| No faults | 48 | 5 | 579 | 198,451 | 0 |
+| Four kills and four pauses | 48 | 8 | 1,349 | 207,670 | 0 |
+| Eight changes of link delays | 498 | 4 | 9,063 | 516,394 | 0 |
+| Control: a build that shares an encoding between grants | 48 | 1 | 309 | 64,038 | 2,115, and differing states |
+
+Watches that resumed across the deletion and creation of a tenant got nothing of its predecessor, nor of the tenant `default`, which had used the same stored ids.
+The state had at most 2,100 reservations, and the load was about 100 writes a second or less, so no run is known to have wrapped the buffer or ended a transfer for its memory.

@@ -95,6 +95,21 @@ class CooperativeScansTest {
     assertEquals(faults, Reservation.parseFrom(bytes).getFaultsList());
   }
 
+  @Test
+  void sharedEncodingIsNotSentToAWatcherWithAnotherGrant() throws Exception {
+    var encoder =
+        new ReservationFeed.Encoder(
+            (_, grant) -> Reservation.newBuilder().setId(grant.localizeId("acme:r0")).build(),
+            _ -> List.of());
+    ReservationChange change = startScan("", _ -> 1, inventory).readNext();
+    List<String> ids = new ArrayList<>();
+    for (Grant grant : List.of(Grant.UNRESTRICTED, new Grant("acme", 4), Grant.UNRESTRICTED)) {
+      ids.add(
+          Reservation.parseFrom(change.encodeReservation(encoder, inventory, grant, 0)).getId());
+    }
+    assertEquals(List.of("acme:r0", "r0", "acme:r0"), ids);
+  }
+
   private static Map<Integer, ReservationChange> readChanges(
       StateCopy.Reader<ReservationChange> reader, int visitCount) {
     Map<Integer, ReservationChange> changesBySlot = new TreeMap<>();
