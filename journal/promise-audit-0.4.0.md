@@ -19,6 +19,7 @@ All used unchanged controller and emulator processes on 4 to 12 cores of a host 
 | Switchover | | 3 | A two-way protected reservation | Its link fails 0.1 to 6 s after two controllers are paused or killed; 6 trials |
 
 The random faults overlap: kills, pauses, reboots of one host or all, wiped, old, corrupt, slow and hung disks, full, partial and one-way partitions, loss, delay, cuts from the switches, pinned quorums, and failed links and switches.
+Two later runs with 5 controllers, which no figure below includes unless it says so, found nothing more: general seed 4608 with 25 faults, and feature seed 4616 with 25.
 The batch interval has no metric. That the rate run extended it is inferred from its write rate, since the extension starts near 3,500 writes/s.
 
 ## Evidence
@@ -64,7 +65,7 @@ and none of 550 requests each for the topology or for priority 1 succeeded. In a
 
 | Alarm | Cause |
 |---|---|
-| In seeds 4612 and 4614, a working reservation of low priority moved onto a drained link that was already empty, and stayed for 0.2 s and over 1.4 s | By design: a victim of a preemption is placed like a broken path. The listings show no other path with its bandwidth, and in the second case `drains` was read in time to name it. The manual stated this exception only for broken paths, and now names victims too |
+| In seeds 4612, 4614 and 4616, a reservation of low priority appeared on a drained link that was already empty, and stayed for 0.2 s or more | By design: a victim of a preemption is placed like a broken path. That each was a victim is inferred from the listings and the concurrent writes of higher priority; the event log was not kept, and in 4616 no read saw the path before the move. In the last two cases `drains` was read in time to name it. The manual stated this exception only for broken paths, and now names victims too |
 | Backups have equal labels on a link, and ingress rules seem to lead nowhere | The older checker predates [shared segments](shared-segments.md). Its three checks that follow dumped tables, and the one of labels, were dropped or reduced to the meters. Traces replace them |
 | A sole writer's bookings or revision changed without a write | Paths now return to better routes, and are reinstalled. That check skips a reservation that the cluster has changed |
 | A topology watch repeats a link's state | The recording lacked the new fields `verification` and `verified_mtu` |
@@ -85,4 +86,4 @@ This audit says nothing about the following. [guarantees.md](../docs/guarantees.
 - **Protection:** that the lowest priorities are preempted first and the highest restored first; that a victim's priority is strictly lower, other than for 0; the 10 s and two minutes for a new standby path or a return.
 - **Maintenance:** that drains survive backups and loads; `discover`; that a removal is refused exactly if a detour is missing.
 - **Tokens:** endpoints, changes of quotas under load, the 250 ms for streams, revoked writes that were already received, `token recover`, and certificates.
-- **Liveness:** that a majority keeps committing, also beside a hung disk, and that a dead controller loses its switches in 2.5 s. No fault was long and isolated enough for these checks. The longest gap in writes of the rate runs was 975 ms.
+- **Liveness:** that a dead controller loses its switches in 2.5 s. That a majority keeps committing was compared only 4 times, in seed 4608, since few faults were long and isolated enough. The longest gap in writes of the rate runs was 975 ms.
