@@ -80,6 +80,15 @@ The leader now decides a conflict in that case.
 Of the seeds 20000 to 22999 on ac80d21, 2,998 passed. Seeds 20195 and 20347 are undecided: the linearizability search exceeded its limit, and with a
 limit 50 times as high it did not finish in 6 minutes.
 
+## New seeds before release 0.4.0
+
+| Simulator, on ffb99fb0 | Seeds | Passed | Checked |
+|---|---|---|---|
+| Consensus | 910000 to 912399 | 2,400 of 2,400 | 1,167,909 operations |
+| Whole controllers | 910000 to 910399 | 399 of 400 | 420,224 successful calls in the runs that passed |
+
+Seed 910007 fails `ExactAdmission` with [MINOR-500](bugs/MINOR-500-learned-limit-outlasts-full-table.md).
+
 ## As built at commit 9f978fd3
 
 ### What is simulated

@@ -78,4 +78,4 @@ Each event was checked for its tenant, id, order and repetition, and against the
 | Control: a build that shares an encoding between grants | 48 | 1 | 309 | 64,038 | 2,115, and differing states |
 
 Watches that resumed across the deletion and creation of a tenant got nothing of its predecessor, nor of the tenant `default`, which had used the same stored ids.
-The state had at most 2,100 reservations, and the load was about 100 writes a second or less, so no run is known to have wrapped the buffer or ended a transfer for its memory.
+The state had at most 2,100 reservations, and the load was at most about 130 writes a second, so no run is known to have wrapped the buffer or ended a transfer for its memory.
