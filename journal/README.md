@@ -157,8 +157,9 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [national-recovery](national-recovery.md): earlier snapshots shorten the catch-up with a million reservations.
 - [national-watches](national-watches.md): changes are sent during the transfer of the full state.
 
-## Measurements of earlier builds
+## Measurements
 
+- [figures-0.4.0](figures-0.4.0.md): every run behind the figures of the release.
 - [figures-one-machine](figures-one-machine.md): throughput, failure scenarios and topology shapes on 32 cores.
 - [figures-wan](figures-wan.md): latency, restoration and failover with 48 controllers on separate machines.
 - [figures-interfaces](figures-interfaces.md): each feature through gRPC, HTTP and the CLI, and at ten times the size.

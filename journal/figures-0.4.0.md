@@ -1,0 +1,42 @@
+# Every run behind the figures of 0.4.0
+
+[The manual](../docs/performance.md) gives medians. These are the single runs, in their order, on 32 cores that ran nothing else. Cells are p50 / p99 in ms.
+"Refused" counts `OVERLOADED`, `STALE_VIEW` and `OUTCOME_UNKNOWN` at the peak. "Withheld" is the time for which the host kept the machine's processors waiting.
+
+## The standard run, seed 4504
+
+| Commit | Withheld, s | Preload, s | Calm | Restored | During the failure | Storm | Peak | Refused |
+|---|---|---|---|---|---|---|---|---|
+| d1b5bbc | 598 | 108 | 625 / 1,042 | 4,440 / 7,627 | 569 / 3,793 | 887 / 6,107 | 3,641 / 6,930 | 2,674 |
+| ffb99fb0 | 78 | 27 | 125 / 177 | 1,326 / 2,124 | 133 / 1,440 | 957 / 2,955 | 1,679 / 4,993 | 29,959 |
+| d1b5bbc | 86 | 106 | 506 / 705 | 3,856 / 6,517 | 512 / 3,996 | 665 / 3,140 | 862 / 1,454 | 0 |
+| ffb99fb0 | 4 | 23 | 117 / 171 | 1,076 / 1,787 | 119 / 1,053 | 242 / 2,173 | 963 / 1,940 | 0 |
+| d1b5bbc | 5 | 103 | 502 / 743 | 3,273 / 6,439 | 504 / 3,519 | 551 / 2,189 | 725 / 1,052 | 0 |
+| ffb99fb0 | 2 | 22 | 115 / 154 | 1,233 / 2,120 | 118 / 1,408 | 430 / 1,891 | 801 / 1,545 | 0 |
+
+The host's contention fell from run to run, which favors the second build of each pair. With a similar loss, 78 and 86 s, the old build's peak held and the new one's did not.
+So [the larger batches](peak-batching.md) reduced the regression at the peak, but did not end it.
+
+The restored p99 was 3,273 with seed 4405 on commit 4e932384. The lower figure here is no gain of the code: this seed's busiest ingress needs 322 ms instead of 2,012.
+With seed 4405, commit 50e32f67 with the link ages of [late feeds](late-feeds.md) had 3,680, 2,884 and 2,886.
+
+## Other shapes before the larger batches, seed 4502
+
+One run per cell, with each pair alternating.
+
+| Shape | Commit | Calm | Restored | Its floor | Storm | Peak | Refused | `NO_CAPACITY` before the peak |
+|---|---|---|---|---|---|---|---|---|
+| Rings | d1b5bbc | 506 / 648 | 3,045 / 6,070 | | 957 / 6,455 | 1,632 / 4,477 | 441 | 169 |
+| Rings | 71027fa8 | 123 / 218 | 1,144 / 2,008 | 347 | 1,256 / 3,316 | 2,001 / 5,632 | 55,401 | 258 |
+| Mesh | d1b5bbc | 503 / 622 | 2,925 / 5,562 | | 761 / 1,962 | 1,097 / 2,142 | 3 | 21 |
+| Mesh | 71027fa8 | 120 / 177 | 1,935 / 3,699 | 577 | 929 / 2,353 | 1,808 / 5,534 | 35,609 | 43 |
+| Clos, `--zipf 0` | d1b5bbc | 498 / 804 | 3,254 / 5,780 | | 557 / 2,957 | 669 / 1,090 | 0 | 0 |
+| Clos, `--zipf 0` | 71027fa8 | 114 / 148 | 1,206 / 2,214 | 5; 346 for the busiest switch | 229 / 2,644 | 849 / 1,898 | 0 | 0 |
+
+With uniform endpoints no ingress has more than 15 changes, and the restoration still takes 2.2 s. So the machine sets that tail, and an [indirection at the ingress](ingress-indirection.md) would not shorten it here.
+The phases before the peak have 40,000 requests, so the further `NO_CAPACITY` replies are at most 0.3% of them.
+
+## What failed in measuring
+
+- Two profiles of the peak on 32 cores missed the controllers, whose main class is `LocalController`. Their stacks come only from scaled runs.
+- A first comparison with `baseline` kept only the progress lines of `bench`. It showed that `local up` of 48 controllers takes 84 to 116 s, against 25 to 38.
