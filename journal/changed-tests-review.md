@@ -368,3 +368,4 @@ Another independent model tester read these changes since 9f978fd3, up to ffb99f
 | The compatibility tests | As strict. The emulator's certificate is now issued explicitly; it came from the current `init` before, never from a fixture. No test uses a shared key that an earlier release wrote |
 | `failure-scenario` | An extracted function and a new scenario; no threshold changed |
 | `RestorationQueueTest`, `RestorationPacingTest`, a case of `ConflictRepairTest` | Deleted with the reverted design that had added them. No test of 9f978fd3 was lost |
+| Later: `ClientLimitsTest`, `RemovalTest`, `RollingUpgradeTest`, `FailureImpactTest` and their fixtures | Read, not run. The first requests its unread messages only in the cleanup; the others only gain assertions or a case |
