@@ -65,7 +65,7 @@ and none of 550 requests each for the topology or for priority 1 succeeded. In a
 
 | Alarm | Cause |
 |---|---|
-| In seeds 4612, 4614 and 4616, a reservation of low priority appeared on a drained link that was already empty, and stayed for 0.2 s or more | By design: a victim of a preemption is placed like a broken path. That each was a victim is inferred from the listings and the concurrent writes of higher priority; the event log was not kept, and in 4616 no read saw the path before the move. In the last two cases `drains` was read in time to name it. The manual stated this exception only for broken paths, and now names victims too |
+| In seeds 4612, 4614 and 4616, a reservation of low priority appeared on a drained link that was already empty, and stayed for 0.2 s or more | By design: a victim of a preemption is placed like a broken path. That each was a victim is inferred from the listings and the concurrent writes of higher priority; the event log was not kept, and in 4616 no read saw the path before the move. In the last two cases `drains` was read in time to name it. Three control runs with equal priorities and no faults had no case in 1,676 new paths and 30,697 traces, which is too few to exclude another cause. The manual stated this exception only for broken paths, and now names victims too |
 | Backups have equal labels on a link, and ingress rules seem to lead nowhere | The older checker predates [shared segments](shared-segments.md). Its three checks that follow dumped tables, and the one of labels, were dropped or reduced to the meters. Traces replace them |
 | A sole writer's bookings or revision changed without a write | Paths now return to better routes, and are reinstalled. That check skips a reservation that the cluster has changed |
 | A topology watch repeats a link's state | The recording lacked the new fields `verification` and `verified_mtu` |
