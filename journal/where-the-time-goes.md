@@ -172,3 +172,90 @@ Do they bring the restored p99 from 12.7 s toward 5 s, and the installed p99 at 
 
 At the reference size, the switchover was measured only without a rule limit. How long does it take at 2,000 rule changes a second, with 10% of the reservations protected,
 and what are the release's figures for the storm, the peak and the partition when no two controllers share a machine?
+
+## Fourth table: ffb99fb0, one run each
+
+The layout of the second table; both runs used the same machines, one after the other. In the probe, 99 of 104 machines lost less than 0.8 cores. Under the real load, 3 to 18 of the 88 lost more than 2 of their 6 in every phase.
+So a busy loop predicts the loss poorly, perhaps because it never sleeps. The controllers got the best machines of the probe. **No earlier build ran on these machines, so no difference from the second table is attributed to a change.**
+"Lost" is the mean and the worst machine, in cores. Latencies are the p50 / p99 of the worst region in ms.
+
+### National size, seed 4561
+
+`check` passed on 3.2 million calls, without the final audit. The switches were reconciled after 103 s, and the preload took up to 83 s.
+
+| Job | Result | Second table | Target | Lost |
+|---|---|---|---|---|
+| Install at 1,000 writes/s | 161 / 372 | 147 / 347 | | 0.6; 3.6 |
+| Install at 10,000 writes/s | 261 / 3,971; 8 of 445,000 failed, and 2,286 replies were not installed yet | 164 / 1,268 | 250 | 0.8; 3.6 |
+| The same in the warm-up; with the commands; with the wipe | 329 / 4,579; 256 / 2,365; 361 / 4,559 | | | 0.7 to 0.9; 3.9 |
+| Install at 20,000 writes/s | 2,163 / 7,553; the goodput was 10,448, and 39% failed, nearly all with `OVERLOADED` | | | 1.0; 3.4 |
+| Restore 88,000 paths | 2,312 / 4,530; the last after 17.7 s | 1,974 / 13,771 | 5,000 | 0.7; 3.5 |
+| Install during that failure | 184 / 1,345; none failed | | | |
+| Restore 94,000 paths while the leader's region dies | 8,479 / 11,526; the last after 27.8 s | 6,824 / 12,747 | 5,000 | 0.7; 3.3 |
+| Install during that failure | 290 / 4,588; 0.7% failed | | | |
+| Resident memory, median and largest | 2.3 and 3.0 GiB | Up to 2.7 | 4 | |
+| Ready after a restart; after a wipe | 23 to 29 s; 26 s | 23 to 33; 35 | 15 | 0.9; 3.2 |
+| The whole topology, by the CLI | `STALE_VIEW` after 15.8 s: a reply was 599 ms old | | | 0.7; 3.4 |
+| The load of a region; the whole load | 7.6 s; 42 s | | | 0.7; 3.5 |
+| `list --state down`; a backup | 1.2 s; 13.9 s | | | 0.7; 3.6 |
+
+The commands outlasted their phase: the whole load overlapped the first failure, and the last two ran at 1,000 writes/s. The floor of the restored p99 was at most 1,235.
+2,216 of 186,090 paths counted as "repaired first" and have no sample. That is over 1%, so the true p99 may be higher.
+
+### Reference size with 10% protected, seed 4562
+
+`check` passed on 906,000 calls, and so did the final audit of 197,487 reservations. Its new conditions for protected reserves and switchovers raised no alarm.
+
+| Job | Result | Second table | Limit | Lost |
+|---|---|---|---|---|
+| Install, calm | 168 / 331 | 129 / 180 | 114 | 0.9; 3.6 |
+| Install at 10,000 writes/s, as warm-up | 411 / 1,866 | 233 / 466 | 114 | 0.9; 3.6 |
+| Install during the failures | 179 / 1,521 and 178 / 962 | | 114 | 0.9; 3.8 |
+| Install in the storm; none failed | 249 / 2,109 | 222 / 1,184 | 114 | 0.9; 3.6 |
+| Install at 20,000 writes/s; 2 failed, and the goodput within the phase was 16,049 | 1,445 / 3,162 | 1,447 / 2,902 | 114 | 1.0; 3.9 |
+| Restore 18,000 and 17,000 paths | 1,368 / 3,518 and 635 / 1,537 | 700 / 1,595 | 95 / at most 1,928 | 0.9; 3.8 |
+| Switchover of 2,000 and 1,400 paths | 83 / 546 and 65 / 183 | 38 / 96 and 40 / 91, without a rule limit | 46, plus at most 185 at p99 | 0.9; 3.8 |
+| Failed requests in the partition's phase | **28.8%** | 2.7% | | 1.1; 3.8 |
+
+The floors are sums over the load generators and cover both failures. 856 of 39,687 paths counted as "repaired first", among them 263 of the 3,654 protected ones.
+
+### Stages
+
+A write, p50 / p99 in ms, each from the end of the previous stage:
+
+| Until | National, 10,000/s | National, 20,000/s | Reference, calm | Storm | Peak | Partition |
+|---|---|---|---|---|---|---|
+| Proposed | 1 / 153 | 47 / 1,871 | 1 / 8 | 1 / 165 | 18 / 1,527 | 25 / 1,826 |
+| Applied | 82 / 191 | 434 / 2,797 | 65 / 99 | 71 / 925 | 422 / 1,255 | 128 / 1,491 |
+| Other switches confirmed | 11 / **3,435** | 79 / 7,350 | 1 / 251 | 8 / 1,129 | 22 / 1,830 | 143 / **12,741** |
+| Ingress written | 10 / 409 | 8 / 1,671 | 7 / 87 | 10 / 194 | 7 / 169 | 20 / 2,059 |
+| Revalidated | 0 / 166 | 15 / 323 | 0 / 118 | 10 / 171 | 11 / 156 | 11 / 351 |
+| Replied | 79 / 297 | 368 / 2,223 | 60 / 158 | 66 / 923 | 378 / 1,282 | 116 / 3,935 |
+
+A restoration, in ms from the failure, for 50 / 90 / 99% of the paths:
+
+| Until | National | With a dead region | Reference, first | Second |
+|---|---|---|---|---|
+| Detected | 232 / 273 / 341 | 110 / 361 / 745 | 136 / 187 / 298 | 105 / 135 / 160 |
+| Proposed | 1,463 / 3,133 / 3,501 | 4,868 / 9,430 / 10,692 | 167 / 258 / 498 | 115 / 163 / 377 |
+| Applied | 1,997 / 3,692 / 4,013 | 7,647 / 10,152 / 11,068 | 1,014 / 1,423 / 2,205 | 564 / 1,302 / 1,537 |
+| Other switches confirmed | 2,276 / 3,843 / 4,537 | 8,309 / 10,517 / 11,431 | 1,325 / 2,462 / 3,422 | 658 / 1,328 / 1,554 |
+| Ingress written | 2,295 / 3,857 / 4,570 | 8,329 / 10,579 / 11,486 | 1,345 / 2,554 / 3,467 | 668 / 1,368 / 1,573 |
+| The leader's admission thread, running / waiting for a core | 0.77 / 0.14 | 0.47 / 0.29 | 0.68 / 0.24 | 0.78 / 0.15 |
+
+### What stands in the way
+
+- **The leader's admission thread sets the pace of a restoration.** It ran or waited for a core over 90% of the time in the three plain failures. At the national size it decided about 23,000 paths a second, no more than in the second table, so a still larger window is unlikely to help.
+  The tail of 6 to 15 s at two starved owners is gone from the p99; the three controllers that lost the most time were degraded by about the time of the failure. With a dead region, the new leader lost 1.7 cores, decided about 9,000 paths a second, and was degraded later.
+- **At the national size, switches never stopped moving, and I expected the opposite.** One to five controllers were degraded per phase, most returned after 10 to 40 s, and some were degraded again. In the 40 s at 10,000 writes/s, 28,000 switches got a new owner, and a takeover took 0.6 s at the median, 3.4 s at p90 and up to 18 s.
+  The slowest writes waited for other switches, until their reply after 4.5 s. That fits the takeovers, but I did not match single writes to them. In the preload, five leaders in a row were degraded within 30 s, and the peak had two more changes of leader.
+  The log does not say which signal degraded a controller, so the share of [late feeds](late-feeds.md) is unknown. The next steps are to log the signal, and to run the same machines with and without it.
+- **The partition failed ten times as many requests as before.** Its 12,500 switches moved at once. Six seconds later two controllers of the majority were degraded, the new leader and one that lost 3.8 cores, and 9,000 more switches moved within 2 s. Takeovers took up to 11 s.
+  Of the 63,975 failures, 60,481 were `OVERLOADED`, 1,772 `STALE_VIEW` and 1,721 of unknown outcome. The writes were already slow before the degradation, with a p99 of 2.6 s in Seattle in the first two seconds. Protection and the machines differ from the earlier runs too.
+- At the reference size no controller was degraded, and no switch moved, before the partition. The peak waited for its two commits, with the admission thread at 0.68 running and 0.23 waiting. The first failure's tail is the owner of a quarter of the paths, which lost 2.8 cores.
+- The calm median is the highest of all four tables, with no thread above half a core. The emulators' hosts lost 1.2 cores on average and up to 3.6, which is the likely cause.
+
+### Mistakes
+
+- The second run failed at its start, because the machines lacked `nft`. The rehearsal ran on a host that has it.
+- The start-up cache was trained on a saturated host, where the training's preload reached 2,048 of 4,000 reservations, though its failures ran. In another build there it reached 210, and the failures never ran. On the 104 otherwise idle machines, 82 trainings reached all 4,000.
