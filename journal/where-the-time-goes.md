@@ -259,3 +259,41 @@ A restoration, in ms from the failure, for 50 / 90 / 99% of the paths:
 
 - The second run failed at its start, because the machines lacked `nft`. The rehearsal ran on a host that has it.
 - The start-up cache was trained on a saturated host, where the training's preload reached 2,048 of 4,000 reservations, though its failures ran. In another build there it reached 210, and the failures never ran. On the 104 otherwise idle machines, 82 trainings reached all 4,000.
+
+## Fifth table: the partition with and without the late-feed signal
+
+The question, written before the runs: in the fourth table 28.8% of the requests failed in the partition, against 2.7% on an earlier build and other machines, and two controllers of the majority were degraded during the takeover.
+Does the [late-feed signal](late-feeds.md) of 436a11c3 cause that? It needs separate machines, because on one host all controllers are late together, and the signal reports only an outlier.
+
+**The signal is not the main cause: without it, 16.4% failed, between the 10.8% and 18.7% with it.** Three runs cannot exclude an effect of a few percentage points, and they do not explain the rise from 2.7%, because the earlier build did not run here.
+
+One build of 777344d2 with a temporary property that makes the signal return 0, and a log line at each change of either signal. Reference size, 48 controllers, a rule limit of 2,000, no protection, seed 4563, no final audit.
+The phases were the standard warm-up, calm phase and partition. All runs used the same 88 machines of 6 cores, without a probe, each in a new cluster. Processors differ between the machines, and their traffic passes through tunnels that use their cores.
+Each partition cut off c13 to c32 for 12 s, and c33 became the leader. Times in seconds are from the cut. Latencies are the installed p50 / p99 of the worst region in ms. "Lost" is the mean and the worst machine, in cores.
+
+| In the order of the runs | With the signal | Without | With |
+|---|---|---|---|
+| Failed requests in the partition's phase | **10.8%** | **16.4%** | **18.7%** |
+| `OVERLOADED`; `STALE_VIEW`; unknown outcome | 14,739; 7,513; 1,635 | 27,514; 7,061; 1,818 | 36,148; 3,503; 1,836 |
+| Replies that were not installed yet | 14,738 | 17,501 | 19,908 |
+| Install in the partition's phase | 1,265 / 8,577 | 1,552 / 8,724 | 1,439 / 8,995 |
+| Install, calm | 158 / 476 | 237 / 502 | 178 / 369 |
+| Install in the warm-up | 1,314 / 4,981 | 761 / 4,055 | 524 / 1,808 |
+| Degraded in the majority by the peers' round trips | c37 at 0.3 s | c36 at 3.7 s, c37 at 15.4 s | c36 at 3.8 s |
+| Degraded in the majority by a late feed | c41 at 14.5 s | None | c37 at 9.7 s, c34 at 13.5 s |
+| Degraded in the warm-up or the calm phase, all by round trips | c15, c19, c36, c43 | c15, c19 | c15, c36 |
+| Proposed owner changes during the cut | 19,921 | 19,533 | 20,972 |
+| The longest takeover, in s | 20 | 25 | 25 |
+| Lost in the partition's phase | 0.7; 3.4 | 1.0; 3.5 | 0.9; 3.5 |
+| Lost in the calm phase | 0.7; 3.4 | 1.2; 3.8 | 1.0; 3.5 |
+| `check` | Passed | Passed | Stopped before its result |
+
+- The failures began about 6 s after the cut in all three runs, with 1,100 to 1,300 in the next 2 s. The signal degraded nobody before 9.7 s. In the run without it, it would have fired for no controller of the majority before 15.5 s.
+- In the third run, it degraded c37 during the cut, and most failures followed that. The run without it had its most failures in the same period, so that is no evidence of harm, and none of a gain.
+- In every run, the older signal degraded one controller of the majority in the first 4 s. The hosts of c36 and c37 lost 1.7 to 2.9 cores in the last two runs.
+- About 13,000 switches moved in the first 2 s, and about 7,000 to 8,000 more owner changes followed during the cut. Their causes were not traced. They and the takeovers of over 20 s are the next things to examine, with the earlier build on the same machines.
+
+### Mistakes
+
+- Six runs were planned. The second reused the first one's cluster identity with empty data directories, so its controllers found the runtime records of their predecessors, waited for a copy of the lost state, and correctly never became ready.
+  I noticed only at the timeout of 10 minutes. Prepare a new directory for each run. The two later runs got a new `NETQUORUM_RUNTIME_DIRECTORY` instead, in the temporary directory and not in `/dev/shm`.
