@@ -36,7 +36,26 @@ One run per cell, with each pair alternating.
 With uniform endpoints no ingress has more than 15 changes, and the restoration still takes 2.2 s. So the machine sets that tail, and an [indirection at the ingress](ingress-indirection.md) would not shorten it here.
 The phases before the peak have 40,000 requests, so the further `NO_CAPACITY` replies are at most 0.3% of them.
 
+## Failure scenarios with 48 controllers, seed 4507
+
+One run of commit 22c6bae5, in one cluster and in this order. The earlier figures are single runs with other seeds on other days, so they give no more than a direction.
+
+| Scenario | Installed | Failed requests | Other figures | Earlier |
+|---|---|---|---|---|
+| Warm-up | 92 / 257 | 0 | `local up` took 102 s, and the preload 49 s | |
+| `failover` | 94 / 2,030 | 0 | Reconciled after 3.9 s | d1b5bbc: 3.7 s |
+| `partition` | 3,197 / 9,798 | 21,985 of 61,971: 10,652 `OVERLOADED`, 9,417 unknown, 1,763 `NO_QUORUM` | The longest gap in writes was 5.8 s, and only 536 writes committed in the 10 s after the last healing | f0c5fee: 3.4% failed |
+| `storm` | 3,185 / 8,552 | 190 of 30,007 | Restored 22,069 / 28,394; 516 of 20,717 were repaired first; 156 reads were refused | d1b5bbc: 9,700 / 16,500; 62 reads |
+| `overload` | 6,906 / 15,843 | 481,105 of 800,000 | 8,121 and 9,180 writes/s; the median failure took 10.3 s | f0c5fee: 15,238 and 16,060 writes/s; d1b5bbc: 11 s |
+| `attrition` | 68 / 3,320 | 0 | The longest gap was 0.6 s | f0c5fee: 0.7 s |
+
+These scenarios ran at this size only after the last change, so nothing was tried against the result. The standard run has a third of the controllers and no partition, and hid it.
+One guess covers the partition here and on separate machines: a takeover now reads and confirms 24 static rules and about 12 sentinels per switch, and probes its links, where 0.3.0 had only the rules of paths.
+The slower `local up` fits that, but no takeover was profiled. The storm began 20 s after the partition's audit, possibly before ownership had settled.
+
 ## What failed in measuring
 
 - Two profiles of the peak on 32 cores missed the controllers, whose main class is `LocalController`. Their stacks come only from scaled runs.
 - A first comparison with `baseline` kept only the progress lines of `bench`. It showed that `local up` of 48 controllers takes 84 to 116 s, against 25 to 38.
+- In a second comparison the host withheld 800 to 8,000 s of CPU time per run. `local up` failed once for each build, and `baseline` once gave no result.
+  The others made 1,263 writes/s (`baseline`), and 1,092 and 2,075 (ffb99fb0), of 2,700 offered, all with a p99 of over 8 s.

@@ -5,4 +5,6 @@ In 40 s at 10,000 writes/s, 28,000 switches got a new owner, a takeover took up 
 
 **Cause, inferred.** Each degradation and each return moves about 2,000 switches, whose takeover loads hosts that are themselves short of CPU. The log does not say whether the round trips or the [late feed](../slow-hosts.md) degraded a controller.
 
+At the reference size, a partition failed as many requests without the late-feed signal (the fifth table). That was not tried at the national size.
+
 **Open.** Candidates are to log the signal, to lengthen the time until a return with each repeated degradation, and to degrade nobody while a takeover is in progress.
