@@ -36,6 +36,34 @@ One run per cell, with each pair alternating.
 With uniform endpoints no ingress has more than 15 changes, and the restoration still takes 2.2 s. So the machine sets that tail, and an [indirection at the ingress](ingress-indirection.md) would not shorten it here.
 The phases before the peak have 40,000 requests, so the further `NO_CAPACITY` replies are at most 0.3% of them.
 
+Commit 22c6bae5, with the larger batches, ran once per shape on another machine:
+
+| Shape | Calm | Restored | Its floor | Storm | Peak | Refused | `NO_CAPACITY` before the peak; in it | Rules |
+|---|---|---|---|---|---|---|---|---|
+| Rings | 117 / 203 | 1,139 / 1,842 | 351 | 770 / 2,523 | 1,634 / 4,448 | 1,729 | 315; 1,254, against 958 of d1b5bbc | 654,000 |
+| Mesh | 117 / 207 | 1,395 / 3,385 | 580 | 646 / 1,357 | 1,353 / 3,189 | 1 | 71; 224, against 126 | 574,000 |
+
+Both builds accepted about the same number of requests, within 0.8%. Their bandwidth was not summed.
+
+## Without a rule limit, seed 4506
+
+The standard run without `--rule-limit`, with a calm phase of 8 s and a failure phase of 12 s. The switch returns after 11 s.
+
+| Commit | Withheld, s | Calm | Restored | During the failure |
+|---|---|---|---|---|
+| d1b5bbc | 121 | 508 / 801 | 1,833 / 2,859 | 514 / 1,572 |
+| ffb99fb0 | 5 | 121 / 193 | 1,530 / 2,828 | 132 / 1,570 |
+| d1b5bbc | 3 | 502 / 746 | 1,134 / 2,349 | 505 / 1,155 |
+| ffb99fb0 | 1 | 117 / 177 | 1,445 / 2,626 | 129 / 1,477 |
+| d1b5bbc | 2 | 502 / 777 | 1,620 / 2,710 | 506 / 1,411 |
+| ffb99fb0 | 1 | 116 / 181 | 1,363 / 2,335 | 130 / 1,650 |
+
+So shared segments removed the switches' rule rate as the bottleneck, and left the CPU time of a restoration about where it was. The runs also showed [OUTAGE-541](bugs/OUTAGE-541-last-paths-take-ten-seconds.md).
+
+## Against `baseline`, seed 4505
+
+One pair on an idle machine whose host withheld 1 s per run, with 48 controllers. `baseline` made 2,664 writes/s at 164 / 6,623, with 1,168 `NOT_FOUND`. Commit 22c6bae5 made 2,691 at 199 / 544, with 106.
+
 ## Failure scenarios with 48 controllers, seed 4507
 
 One run of commit 22c6bae5, in one cluster and in this order. The earlier figures are single runs with other seeds on other days, so they give no more than a direction.
