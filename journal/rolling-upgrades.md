@@ -14,6 +14,14 @@ Release 0.4.0 has one version, 4, so no writer consults it yet. A later one must
 
 The number is also the format version of manifests and backups, which was 4 already. So every release, 0.3.0 included, refuses newer files by the check that it always had.
 
+### Version 5
+
+The reservation class cannot read the configuration's version. Admission decides ahead of the log, so a block that it decided at version 4 can follow the finalization in the log. The replicas would apply it by the new rules, and admission's copy by the old ones.
+The leader therefore copies the committed version into that class with the decision `RAISE_VERSION`, before its next batch or within 250 ms. `ReplicaState.getClusterVersion` changes between the same two decisions everywhere, and snapshots hold it.
+A version in each block's header would do the same, but 0.4.0 rejects any other header, and an idle cluster would never rise.
+
+A restored cluster starts at the highest version. It has no old member, and staying at the backup's version would leave the fixes off without a sign.
+
 ## Who may run
 
 The first sketch had only the check in the handshake. That is not enough: a peer that has just restarted has not applied the finalization yet, and connections outlive it.

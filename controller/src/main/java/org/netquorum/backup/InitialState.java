@@ -48,7 +48,7 @@ public final class InitialState {
     ByteString.Output reservations = ByteString.newOutput();
     backup.reservations().writeTo(reservations);
     return new InitialState(
-        Math.max(backup.clusterVersion(), VersionRange.SUPPORTED.min()),
+        Math.max(backup.clusterVersion(), VersionRange.SUPPORTED.max()),
         IdentifierLowerBounds.computeIndexLowerBound(backup.index(), nowMicros),
         RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
         OwnershipStateMachine.createEmptySnapshot(

@@ -5,15 +5,19 @@ package org.netquorum.model;
  *
  * <p>A cluster version names the formats of peer messages, log entries, snapshots, backups and
  * switch rules. A release that changes one raises {@link #SUPPORTED}'s {@code max}, and writes the
- * new format only once {@code ConsensusModule.getClusterVersion} has reached that value. It reads
+ * new format only once {@code ConsensusModule.getClusterVersion} has reached that value. Code that
+ * makes or applies a decision asks {@code ReplicaState.getClusterVersion} instead. A release reads
  * the stored formats of all earlier versions, also those below {@code min}.
  */
 public record VersionRange(int min, int max) {
   /** The version of release 0.4.0. The data of earlier releases opens as this version. */
   public static final int FIRST_VERSION = 4;
 
+  /** The version that release 0.4.1 adds. */
+  public static final int SECOND_VERSION = 5;
+
   /** The range of this release. */
-  public static final VersionRange SUPPORTED = new VersionRange(FIRST_VERSION, FIRST_VERSION);
+  public static final VersionRange SUPPORTED = new VersionRange(FIRST_VERSION, SECOND_VERSION);
 
   public VersionRange {
     if (min < FIRST_VERSION || max < min) {

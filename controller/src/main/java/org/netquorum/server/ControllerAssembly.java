@@ -211,6 +211,7 @@ public final class ControllerAssembly {
             new Admission.Routing(
                 reservations.getLeaderPathSearch(), searchPool, view.getSwitchStates()));
     admission.setMemoryBudget(reservations.getStateLimit()::getBudget);
+    admission.setCommittedVersion(log::getClusterVersion);
     admission.start();
     ownership =
         new OwnershipManager(

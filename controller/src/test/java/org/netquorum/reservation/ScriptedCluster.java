@@ -37,6 +37,7 @@ import org.netquorum.model.ManualScheduler;
 import org.netquorum.model.Member;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.StateClass;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.admission.Admission;
 import org.netquorum.reservation.admission.PathSearch;
 import org.netquorum.reservation.admission.ProposalChannel;
@@ -545,6 +546,18 @@ final class ScriptedCluster {
   void delayNextWrite(int controllerId) {
     FencedWriter writer = replicas.get(controllerId - 1).writer;
     writer.delayedFence = writer.takeFence();
+  }
+
+  /** Continues at cluster version 4, as after an upgrade that is not finalized. */
+  void useFirstVersion() throws IOException {
+    leader.endLeadership();
+    leader.commitAllEntries();
+    reloadSnapshots(SnapshotHeader.Builder::clearClusterVersion);
+    leader.startLeadership();
+  }
+
+  void finalizeUpgrade() {
+    admission.setCommittedVersion(VersionRange.SUPPORTED::max);
   }
 
   /** Replaces the state of each replica with a snapshot of it. */

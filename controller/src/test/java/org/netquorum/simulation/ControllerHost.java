@@ -201,7 +201,7 @@ public final class ControllerHost {
         initializer.openLogStorage(initializer.apiThread),
         founders,
         "secret",
-        VersionRange.FIRST_VERSION,
+        VersionRange.SUPPORTED.max(),
         1,
         List.of(
             new ReservationStateMachine(id).captureSnapshot(),

@@ -201,11 +201,12 @@ class DamagedDirectoryTest {
   @Test
   void newerFormatIsRefusedWithoutChanges() throws Exception {
     Path file = directory.resolve("manifest");
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 5);
+    int version = VersionRange.SUPPORTED.max() + 1;
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, version);
     bytes.putInt(bytes.limit() - 4, DataDirectory.computeChecksum(bytes, 0, bytes.limit() - 4));
     Files.write(file, bytes.array());
     var failure = assertThrows(IOException.class, () -> new StorageHarness(directory));
-    assertTrue(failure.getMessage().contains("format version is 5"));
+    assertTrue(failure.getMessage().contains("format version is " + version));
     assertArrayEquals(bytes.array(), Files.readAllBytes(file));
   }
 }

@@ -12,6 +12,7 @@ import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.StateClass;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.admission.PendingProposal.Origin;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
@@ -46,6 +47,9 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
    */
   static final long LEADERSHIP_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS / 2;
 
+  /** Bounds the time until an idle leader logs a finalized version. */
+  private static final long VERSION_POLL_NANOS = 250_000_000;
+
   private static final List<WorkClass> WORK_CLASSES = List.of(WorkClass.values());
 
   /** A batch takes under a millisecond, and a full queue under a second, to decide. */
@@ -63,6 +67,10 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
   private volatile LongPredicate tokenValidator = _ -> true;
   private volatile IntSupplier tokenCount = () -> 0;
   private volatile Supplier<MemoryBudget> memoryBudget = () -> MemoryBudget.LARGEST;
+  private volatile IntSupplier committedVersion = () -> VersionRange.FIRST_VERSION;
+
+  /** Null unless this controller leads. */
+  private @Nullable DecisionLog decisionLog;
 
   /** Null unless this controller leads. */
   private @Nullable ProposalDecider decider;
@@ -97,6 +105,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
             new WorkScheduler.Handler<>() {
               @Override
               public void processBatch(List<PendingProposal> batch) {
+                raiseVersion();
                 if (decider != null) {
                   decider.decideProposals(
                       batch.stream().filter(PendingProposal::checkToken).toList());
@@ -125,12 +134,18 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     memoryBudget = budget;
   }
 
+  /** Sets the cluster version that this controller has applied. Any thread may call it. */
+  public void setCommittedVersion(IntSupplier version) {
+    committedVersion = version;
+  }
+
   /** Registers with the log, which must not have started, and starts to receive proposals. */
   public void start() {
     blockLog.setProducer(this);
     scheduler.execute(() -> {
       exchange.startReceiving(this::receiveProposal);
       scheduler.repeat(LEADERSHIP_TIMEOUT_NANOS / 4, this::discardProposalsWithoutLeadership);
+      scheduler.repeat(VERSION_POLL_NANOS, this::raiseVersion);
     });
   }
 
@@ -155,6 +170,8 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
       log.getWriter().addCloseNotices();
       log.endDecision();
     }
+    decisionLog = log;
+    raiseVersion();
     decider = new ProposalDecider(log, scheduler, routing, () -> tokenCount.getAsInt());
     new PathConverter(log, scheduler, routing.pathSearch(), () -> memoryBudget.get()).start();
     onWritable();
@@ -165,6 +182,7 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     if (decider != null) {
       decider.close();
       decider = null;
+      decisionLog = null;
     }
   }
 
@@ -172,6 +190,12 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
   public void onWritable() {
     if (blockLog.isWritable()) {
       runBlockedTask();
+    }
+  }
+
+  private void raiseVersion() {
+    if (decisionLog != null) {
+      decisionLog.raiseVersion(committedVersion.getAsInt());
     }
   }
 

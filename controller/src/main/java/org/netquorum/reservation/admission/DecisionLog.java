@@ -91,6 +91,15 @@ final class DecisionLog {
     keys.add(key);
   }
 
+  /** Logs {@code committedVersion} if it exceeds the cluster version of the state. */
+  void raiseVersion(int committedVersion) {
+    if (committedVersion > state.getClusterVersion()) {
+      addKey(ReplicatedLog.ALL_KEYS);
+      getWriter().addRaiseVersion(committedVersion);
+      endDecision();
+    }
+  }
+
   /** Ends a decision of {@code pending}, whose origin and caller are its actor. */
   void endDecision(DecisionCause cause, PendingProposal pending) {
     endDecision(pending.createContext(cause, DecisionContext.NO_LINK));

@@ -74,6 +74,7 @@ public final class BlockReader {
   private long idKey;
   private long memoryTokenId;
   private long elapsedMillis;
+  private int clusterVersion;
   private long fenceSequence;
   private long checkedSequence;
   private int attempt;
@@ -201,6 +202,7 @@ public final class BlockReader {
         readOutcome();
       }
       case ADVANCE_TIME -> elapsedMillis = readLong();
+      case RAISE_VERSION -> clusterVersion = readInt();
       case LOST_LABELS, LEARN_LIMIT, SET_GATES -> readBytes();
       case INVENTORY_CHUNK -> {
         originId = readInt();
@@ -278,6 +280,10 @@ public final class BlockReader {
 
   long getElapsedMillis() {
     return elapsedMillis;
+  }
+
+  int getClusterVersion() {
+    return clusterVersion;
   }
 
   /** Returns the number of paths of a {@code CREATE} or {@code MOVE}. */

@@ -291,6 +291,12 @@ public final class BlockWriter {
     writeBytes(limit.toByteArray());
   }
 
+  /** Raises {@link ReplicaState#getClusterVersion} to a version that the cluster has committed. */
+  public void addRaiseVersion(int clusterVersion) {
+    writeTag(Operation.RAISE_VERSION);
+    writeInt(clusterVersion);
+  }
+
   /** Ends a decision whose cause and actor are unknown. */
   public BlockReader endDecision() {
     return endDecision(DecisionContext.UNKNOWN);

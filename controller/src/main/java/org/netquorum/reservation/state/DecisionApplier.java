@@ -125,6 +125,7 @@ final class DecisionApplier {
             store.getBookings().getTables().setLearnedLimit(reader.decodeLearnedLimit());
         case SET_GATES -> setGates(GateCodec.decodeGates(reader.decodeGates()));
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
+        case RAISE_VERSION -> state.clusterVersion = reader.getClusterVersion();
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
     }

@@ -31,5 +31,7 @@ public enum Operation {
   SET_DEMAND,
   KEEP_CONFIRMATIONS,
   SWAP_LEGS,
-  RETIRE_STANDBY
+  RETIRE_STANDBY,
+  /** This and all later operations need cluster version 5. */
+  RAISE_VERSION
 }

@@ -16,6 +16,7 @@ import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.event.EventCapture;
 import org.netquorum.reservation.wire.SnapshotHeader;
 import org.netquorum.reservation.wire.StoredHistory;
@@ -52,6 +53,9 @@ final class ReplicaSnapshots {
             .setTimeMillis(state.timeMillis)
             .addAllTenants(state.tenants.listStoredTenants())
             .setWatchPositionOffset(state.watchPositionOffset);
+    if (state.clusterVersion > VersionRange.FIRST_VERSION) {
+      header.setClusterVersion(state.clusterVersion);
+    }
     state.abandonedReleases.writeHeader(header);
     if (!state.gates.isEmpty()) {
       header.setGates(GateCodec.encodeGates(state.gates.listGates()));
@@ -99,6 +103,7 @@ final class ReplicaSnapshots {
     CodedInputStream coded = CodedInputStream.newInstance(input, 1 << 16);
     ExtensionRegistryLite extensions = ExtensionRegistryLite.getEmptyRegistry();
     SnapshotHeader header = coded.readMessage(SnapshotHeader.parser(), extensions);
+    state.clusterVersion = VersionRange.decodeVersion(header.getClusterVersion());
     store.setBookings(
         new LinkBookings(
             InventoryChanges.applyChange(

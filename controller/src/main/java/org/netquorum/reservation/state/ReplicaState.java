@@ -29,6 +29,7 @@ import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.event.EventHistory;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
@@ -56,6 +57,7 @@ public final class ReplicaState {
 
   long watchPositionOffset;
   long timeMillis;
+  volatile int clusterVersion = VersionRange.SUPPORTED.max();
   volatile PortGates gates = PortGates.NONE;
   volatile Tenants tenants = Tenants.INITIAL;
   boolean areNoticesClosed = true;
@@ -103,6 +105,7 @@ public final class ReplicaState {
     copy.inventoryFences.load(inventoryFences.capture());
     copy.areNoticesClosed = areNoticesClosed;
     copy.timeMillis = timeMillis;
+    copy.clusterVersion = clusterVersion;
     copy.gates = gates;
     copy.tenants = tenants;
     copy.abandonedReleases = abandonedReleases;
@@ -150,6 +153,15 @@ public final class ReplicaState {
   /** Returns the highest Unix time that a leader has logged, or 0. It never decreases. */
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  /**
+   * Returns the version whose rules and formats apply to the next decision. It follows the version
+   * of the configuration by a decision of its own, so admission and all replicas change it between
+   * the same two decisions. Callable from any thread.
+   */
+  public int getClusterVersion() {
+    return clusterVersion;
   }
 
   /** Callable from any thread. */

@@ -140,9 +140,20 @@ class BlockFormatTest {
   }
 
   @Test
-  void readerFindsEveryOperation() {
+  void raisedVersionKeepsItsEncoding() {
+    BlockWriter writer = new BlockWriter();
+    writer.startBlock(100, 1000);
+    writer.addRaiseVersion(5);
+    writer.endDecision();
+    assertEquals(
+        "000264e807000000001b0500", HexFormat.of().formatHex(writer.finishBlock().toByteArray()));
+  }
+
+  @Test
+  void readerFindsEveryOperationOfVersion4() {
     assertEquals(
         Stream.of(Operation.values())
+            .limit(Operation.RAISE_VERSION.ordinal())
             .filter(operation -> operation != Operation.TRUNCATE_PATH)
             .toList(),
         readOperations(BLOCK));
