@@ -3,8 +3,6 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.netquorum.config.ConfigFile;
-import org.netquorum.config.ControllerConfig;
 import org.netquorum.server.Controller;
 import org.netquorum.transport.ConnectionInterceptor;
 import picocli.CommandLine.Command;
@@ -22,9 +20,7 @@ final class ControllerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ControllerConfig config = ConfigFile.read(configFile);
-    config.requireNotRevoked();
-    Controller.start(config, ConnectionInterceptor.NONE);
+    Controller.start(configFile, ConnectionInterceptor.NONE);
     Thread.currentThread().join();
     return 0;
   }

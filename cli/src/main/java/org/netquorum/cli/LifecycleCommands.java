@@ -122,8 +122,7 @@ final class LifecycleCommands {
 
   @Command(
       name = "revoke-controller",
-      description =
-          "Makes the hosts that are installed from now on ignore a former controller's key.")
+      description = "Writes the list that makes the controllers ignore a former controller's key.")
   static final class RevokeController extends Operation {
     @Parameters(
         paramLabel = "CONFIG",
@@ -149,7 +148,7 @@ final class LifecycleCommands {
 
     @Override
     String describeResult() {
-      return "The controller is revoked. Copy %s to the installed hosts, beside config.json; they read it at their next start."
+      return "The controller is revoked. Copy %s to the installed hosts, beside config.json; it takes effect there within 10 s."
           .formatted(configFile.resolveSibling(RevocationFile.NAME));
     }
   }

@@ -2,7 +2,6 @@ package org.netquorum.operations;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.netquorum.config.ConfigFile;
 import org.netquorum.model.VersionRange;
 import org.netquorum.server.Controller;
 import org.netquorum.transport.ConnectionInterceptor;
@@ -15,7 +14,7 @@ public final class VersionedController {
   public static void main(String[] arguments) throws InterruptedException {
     try {
       Controller.start(
-          ConfigFile.read(Path.of(arguments[0])),
+          Path.of(arguments[0]),
           new VersionRange(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2])),
           ConnectionInterceptor.NONE);
     } catch (IOException failure) {

@@ -176,9 +176,8 @@ public final class ConfigFile {
   /** Writes {@code config}; without credentials and beyond loopback, it is marked insecure. */
   public static void write(ControllerConfig config, Path file) throws IOException {
     Path directory = getDirectory(file);
-    if (!config.revokedIds().isEmpty()) {
-      RevocationFile.writeIds(file, config.clusterId(), config.revokedIds());
-    }
+    // Even an empty list is written, since it must replace that of a host's earlier cluster.
+    RevocationFile.writeIds(file, config.clusterId(), config.revokedIds());
     Credentials credentials = config.credentials();
     JsonFiles.write(
         new ConfigJson(

@@ -29,7 +29,7 @@ public final class RevocationFile {
   private RevocationFile() {}
 
   /** Returns the ids that are revoked beside {@code configFile}; none if there is no list. */
-  static Set<Integer> readIds(Path configFile, String clusterId) throws IOException {
+  public static Set<Integer> readIds(Path configFile, String clusterId) throws IOException {
     Path file = configFile.resolveSibling(NAME);
     if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
       return Set.of();

@@ -22,7 +22,8 @@ import org.netquorum.quorum.QuorumRules;
  *     relays, but adds a trip through the leader to each commit; use it where regions have no delay
  *     between them (journal/replication-path.md).
  * @param wallClock orders the recoveries from accepted disks
- * @param revokedIds the controllers that are never admitted or believed, whatever the log says
+ * @param revokedIds the controllers that are never admitted or believed, whatever the log says.
+ *     Another thread may add to the set.
  */
 public record ConsensusOptions(
     int localId,
@@ -150,7 +151,7 @@ public record ConsensusOptions(
         commitNoticesOnly,
         limits,
         wallClock,
-        Set.copyOf(ids),
+        ids,
         supportedVersions);
   }
 

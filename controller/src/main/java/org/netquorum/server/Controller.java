@@ -3,12 +3,15 @@ package org.netquorum.server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.ControllerConfig.Credentials;
+import org.netquorum.config.RevocationFile;
 import org.netquorum.model.Member;
 import org.netquorum.model.VersionRange;
 import org.netquorum.runtime.ControllerThread;
@@ -34,23 +37,49 @@ public final class Controller {
 
   private static final long REVOCATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private interface RevocationLoader {
+    void loadRevocations() throws IOException;
+  }
+
   private Controller() {}
 
   /**
    * Returns once all three listeners are bound; the controller then catches up in the background.
    */
-  public static void start(ControllerConfig config, ConnectionInterceptor interceptor)
-      throws IOException {
-    start(config, VersionRange.SUPPORTED, interceptor);
+  public static void start(Path configFile, ConnectionInterceptor interceptor) throws IOException {
+    start(configFile, VersionRange.SUPPORTED, interceptor);
   }
 
   /** Starts the controller with another release's {@code supportedVersions}, to test upgrades. */
   public static void start(
-      ControllerConfig config, VersionRange supportedVersions, ConnectionInterceptor interceptor)
+      Path configFile, VersionRange supportedVersions, ConnectionInterceptor interceptor)
       throws IOException {
+    ControllerConfig config = ConfigFile.read(configFile);
+    config.requireNotRevoked();
     SocketTransport.requireEpoll();
     ProcessEnvironment environment = new ProcessEnvironment(config, supportedVersions, interceptor);
     bindListeners(config, environment, startAssembly(config, environment));
+    scheduleReload(
+        environment,
+        "controllers",
+        () -> environment.addRevokedIds(RevocationFile.readIds(configFile, config.clusterId())));
+  }
+
+  private static void scheduleReload(
+      ProcessEnvironment environment, String revokedKind, RevocationLoader loader) {
+    Runnable reloadRevocations =
+        () -> {
+          try {
+            loader.loadRevocations();
+          } catch (IOException failure) {
+            LOG.warn("Cannot read the revoked {}: {}", revokedKind, failure.toString());
+          }
+        };
+    var stateThread = environment.getScheduler(ControllerThread.STATE);
+    stateThread.execute(() ->
+        stateThread.repeat(
+            REVOCATION_PERIOD_NANOS,
+            () -> environment.getPool(WorkerPool.BACKGROUND).execute(reloadRevocations)));
   }
 
   private static ControllerAssembly startAssembly(
@@ -90,19 +119,7 @@ public final class Controller {
       return assembly.getSouthbound()::accept;
     }
     var certificates = new SwitchCertificates(credentials.switchAuthorityCertificate());
-    Runnable reloadRevocations =
-        () -> {
-          try {
-            certificates.reloadRevocations();
-          } catch (IOException failure) {
-            LOG.warn("Cannot read the revoked switches: {}", failure.toString());
-          }
-        };
-    var stateThread = environment.getScheduler(ControllerThread.STATE);
-    stateThread.execute(() ->
-        stateThread.repeat(
-            REVOCATION_PERIOD_NANOS,
-            () -> environment.getPool(WorkerPool.BACKGROUND).execute(reloadRevocations)));
+    scheduleReload(environment, "switches", certificates::reloadRevocations);
     return connection ->
         new CertifiedSwitchHandler(
             connection, assembly.getSouthbound().accept(connection), certificates);

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
@@ -46,6 +48,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
       new EnumMap<>(ControllerThread.class);
   private final Map<WorkerPool, Executor> pools = new EnumMap<>(WorkerPool.class);
   private final SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Set<Integer> revokedIds = ConcurrentHashMap.newKeySet();
   private final PeerNetwork network;
 
   ProcessEnvironment(
@@ -53,6 +56,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
       throws IOException {
     this.config = config;
     this.supportedVersions = supportedVersions;
+    addRevokedIds(config.revokedIds());
     for (ControllerThread thread : ControllerThread.values()) {
       schedulers.put(thread, new EventLoopScheduler(getThreadName(thread)));
     }
@@ -73,6 +77,11 @@ final class ProcessEnvironment implements ControllerEnvironment {
             credentials == null ? null : TlsContexts.createPeerServer(credentials),
             credentials == null ? null : TlsContexts.createPeerClient(credentials),
             interceptor);
+  }
+
+  /** Callable from any thread. A revocation lasts until the process ends. */
+  void addRevokedIds(Set<Integer> ids) {
+    revokedIds.addAll(ids);
   }
 
   private static String getThreadName(Enum<?> threadOrPool) {
@@ -181,7 +190,7 @@ final class ProcessEnvironment implements ControllerEnvironment {
         ConsensusOptions.create(config.id(), config.members(), config.toleratedRollbacks())
             .withWallClock(getWallClock())
             .withSupportedVersions(supportedVersions)
-            .withRevokedIds(config.revokedIds());
+            .withRevokedIds(revokedIds);
     if (Boolean.getBoolean("netquorum.directFanOut")) {
       options = options.withDirectFanOut();
     }

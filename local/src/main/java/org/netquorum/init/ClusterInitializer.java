@@ -76,6 +76,11 @@ public final class ClusterInitializer {
    */
   public static List<Path> addControllers(Path directory, ClusterDescription description)
       throws IOException {
+    return DirectoryLock.runLocked(directory, () -> createAddedControllers(directory, description));
+  }
+
+  private static List<Path> createAddedControllers(Path directory, ClusterDescription description)
+      throws IOException {
     ControllerConfig newest = ConfigFile.read(listConfigFiles(directory).getLast());
     List<Member> members = new ArrayList<>(description.appendMembers(newest.members()));
     List<Member> added = List.copyOf(members.subList(newest.members().size(), members.size()));
@@ -134,6 +139,12 @@ public final class ClusterInitializer {
           "must be %s/%s in the directory that init wrote"
               .formatted(Member.formatId(id), CONFIG_FILE));
     }
+    DirectoryLock.runLocked(directory, () -> addRevocation(directory, clusterId, id));
+  }
+
+  /** Returns all revoked ids. */
+  private static Set<Integer> addRevocation(Path directory, String clusterId, int id)
+      throws IOException {
     List<Path> configFiles = listConfigFiles(directory);
     Set<Integer> revokedIds = new HashSet<>(Set.of(id));
     for (Path file : configFiles) {
@@ -148,6 +159,7 @@ public final class ClusterInitializer {
     for (Path file : configFiles.reversed()) {
       RevocationFile.writeIds(file, clusterId, revokedIds);
     }
+    return revokedIds;
   }
 
   /** Returns at least one file, in the order of the ids. */

@@ -66,17 +66,21 @@ public final class SwitchCredentials {
    */
   public static Path revokeCertificate(Path directory, Path certificateFile) throws IOException {
     X509Certificate certificate = PemFiles.readCertificates(certificateFile)[0];
-    List<Path> configFiles = ClusterInitializer.listConfigFiles(directory);
     if (certificate.getBasicConstraints() >= 0) {
       throw new InvalidFileException(
           certificateFile, "is the certificate of an authority, not of a switch");
     }
+    return DirectoryLock.runLocked(
+        directory, () -> addRevocation(directory, SwitchCertificates.hashKey(certificate)));
+  }
+
+  private static Path addRevocation(Path directory, String keyHash) throws IOException {
     Path file = getRevocationFile(directory);
     Set<String> hashes = new TreeSet<>(SwitchCertificates.readRevocations(file));
-    hashes.add(SwitchCertificates.hashKey(certificate));
+    hashes.add(keyHash);
     OutputFiles.write(
         file, output -> output.write((String.join("\n", hashes) + "\n").getBytes(UTF_8)));
-    for (Path configFile : configFiles) {
+    for (Path configFile : ClusterInitializer.listConfigFiles(directory)) {
       copyRevocations(directory, configFile.resolveSibling("."));
     }
     return file;

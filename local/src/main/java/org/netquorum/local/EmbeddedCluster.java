@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.config.ConfigFile;
 import org.netquorum.emulator.ClusterFile;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.emulator.ClusterFile.EmulatorEntry;
@@ -52,8 +51,7 @@ public final class EmbeddedCluster {
           .write(directory);
       ClusterFile cluster = ClusterFile.read(directory);
       for (ControllerEntry entry : controllers) {
-        Controller.start(
-            ConfigFile.read(LocalController.getConfigFile(directory, entry.id())), (_, _) -> {});
+        Controller.start(LocalController.getConfigFile(directory, entry.id()), (_, _) -> {});
       }
       try (NetquorumClient client = cluster.createClientBuilder().setThreadCount(1).build()) {
         var monitor = new StartupMonitor(cluster, client, new ProcessTable(directory), _ -> {});

@@ -22,8 +22,8 @@ public final class LocalController {
   public static void main(String[] arguments) {
     try {
       Path directory = Path.of(arguments[0]);
-      ControllerConfig config = ConfigFile.read(getConfigFile(directory, arguments[1]));
-      Controller.start(config, createInterceptor(directory, config));
+      Path configFile = getConfigFile(directory, arguments[1]);
+      Controller.start(configFile, createInterceptor(directory, ConfigFile.read(configFile)));
       ThreadPriorities.maintainPriorities();
     } catch (IOException | RuntimeException failure) {
       LoggerFactory.getLogger(LocalController.class).error("cannot start the controller", failure);

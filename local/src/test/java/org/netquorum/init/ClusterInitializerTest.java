@@ -14,10 +14,14 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,8 +120,62 @@ class ClusterInitializerTest {
         InvalidFileException.class, () -> ClusterInitializer.revokeController(file, "other"));
     assertThrows(
         InvalidFileException.class, () -> ClusterInitializer.revokeController(copy, clusterId));
-    try (Stream<Path> paths = Files.walk(directory)) {
-      assertFalse(paths.anyMatch(path -> path.endsWith("revoked.json")));
+    assertFalse(Files.exists(copy.resolveSibling("revoked.json")));
+    for (Path configFile : ClusterInitializer.listConfigFiles(directory)) {
+      assertEquals(Set.of(), ConfigFile.read(configFile).revokedIds());
+    }
+  }
+
+  @Test
+  void newDirectoryReplacesTheRevocationsOfTheHostsEarlierCluster() throws IOException {
+    List<Path> installed = ClusterInitializer.initialize(directory.resolve("old"), MEMBERS, false);
+    ClusterInitializer.revokeController(
+        installed.getLast(), ConfigFile.read(installed.getLast()).clusterId());
+    Path restored =
+        ClusterInitializer.initialize(directory.resolve("new"), MEMBERS, false).getFirst();
+    try (Stream<Path> paths = Files.list(restored.getParent())) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.copy(
+            file,
+            installed.getFirst().resolveSibling(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+
+    assertEquals(Set.of(), ConfigFile.read(installed.getFirst()).revokedIds());
+  }
+
+  @Test
+  void concurrentRevocationsAndAdditionsAreAllKept() throws Exception {
+    int count = 8;
+    List<Member> members = MEMBERS;
+    while (members.size() < count) {
+      members = ONE_HOST.appendMembers(members);
+    }
+    List<Path> files = ClusterInitializer.initialize(directory, members, true);
+    String clusterId = ConfigFile.read(files.getFirst()).clusterId();
+    List<Callable<Object>> commands = new ArrayList<>();
+    for (Path file : files) {
+      Path output = directory.resolve("switch" + commands.size());
+      SwitchCredentials.issueCertificate(directory, List.of(1L), output);
+      commands.add(
+          () -> SwitchCredentials.revokeCertificate(directory, output.resolve("certificate.pem")));
+      commands.add(() -> ClusterInitializer.addControllers(directory, ONE_HOST));
+      commands.add(() -> {
+        ClusterInitializer.revokeController(file, clusterId);
+        return file;
+      });
+    }
+    try (var executor = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory())) {
+      for (Future<Object> result : executor.invokeAll(commands)) {
+        result.get();
+      }
+    }
+
+    assertEquals(2 * count, ClusterInitializer.listConfigFiles(directory).size());
+    for (Path file : ClusterInitializer.listConfigFiles(directory)) {
+      assertEquals(count, ConfigFile.read(file).revokedIds().size());
+      assertEquals(count, Files.readAllLines(file.resolveSibling("revoked-switches.txt")).size());
     }
   }
 

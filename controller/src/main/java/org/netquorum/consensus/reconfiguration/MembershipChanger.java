@@ -101,7 +101,8 @@ public final class MembershipChanger {
 
   public void start(AdminCall newCall) {
     Optional<String> violation =
-        findViolation(newCall.request().getChangeMembers().getMembersList());
+        findViolation(newCall.request().getChangeMembers().getMembersList())
+            .or(() -> findRevokedAddition(newCall.request()));
     if (violation.isPresent()) {
       newCall.fail(Reason.INVALID_ARGUMENT, violation.get());
       return;
@@ -127,6 +128,15 @@ public final class MembershipChanger {
     call = newCall;
     step = Step.JOINING;
     deadlineNanos = replica.getNanos() + CATCH_UP_TIMEOUT_NANOS;
+  }
+
+  private Optional<String> findRevokedAddition(AdminRequest request) {
+    return request.getChangeMembers().getMembersList().stream()
+        .map(MemberRecord::getId)
+        .filter(replica.options().revokedIds()::contains)
+        .filter(id -> !replica.configurations().getNewest().voters().contains(id))
+        .findFirst()
+        .map(id -> Member.formatId(id) + " is revoked, and cannot be a member again");
   }
 
   /** Takes the next step if the previous one is committed. */

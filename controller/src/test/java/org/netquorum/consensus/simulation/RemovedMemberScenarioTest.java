@@ -232,6 +232,23 @@ class RemovedMemberScenarioTest {
     scenario.write(1);
   }
 
+  @Test
+  void controllerThatIsRevokedWhileTheMembersRunIsNotAddedAgain() {
+    Scenario scenario =
+        new Scenario(
+            ClusterSettings.create(4).withOptions(options -> options.withRevokedIds(revokedIds)));
+    scenario.changeMembers(1, FOUNDER_IDS);
+    revokedIds.add(4);
+
+    var addition =
+        scenario
+            .getAdministration(2)
+            .changeMembers(scenario.cluster.getSettings().createMembers(listIds(1, 4)));
+    assertEquals(
+        "c4 is revoked, and cannot be a member again",
+        scenario.awaitFailure(addition, Reason.INVALID_ARGUMENT));
+  }
+
   /** The log and the membership record of c1 still name c4 as a member. */
   @Test
   void revokedControllerCannotForgeAMembershipForAMemberThatMissedTheRemoval() {
@@ -280,7 +297,7 @@ class RemovedMemberScenarioTest {
                         ? options
                         : ConsensusOptions.create(
                                 options.localId(), options.members().subList(0, 3), null)
-                            .withRevokedIds(revokedIds)));
+                            .withRevokedIds(Set.copyOf(revokedIds))));
     scenario.changeMembers(1, List.of(1, 4, 5));
     long version = scenario.write(1);
     revokedIds.addAll(List.of(2, 3));
@@ -395,7 +412,7 @@ class RemovedMemberScenarioTest {
 
   private ClusterSettings createRevokingSettings(int memberCount) {
     return ClusterSettings.create(memberCount)
-        .withOptions(options -> options.withRevokedIds(revokedIds));
+        .withOptions(options -> options.withRevokedIds(Set.copyOf(revokedIds)));
   }
 
   /** Starts c1 without a log and a membership record, while no other controller runs. */
