@@ -15,6 +15,7 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.api.Reason;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteForeignRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.wire.MoveRequest;
@@ -145,6 +146,22 @@ class ForeignRuleMoveTest {
     runAndCheckPackets(12_000);
     assertEquals(2 * RULE_COUNT, target.foreignRules.size());
     assertMoveCompletes(1);
+  }
+
+  @Test
+  void originalsReturnIfTheDeletionOfOneHasNoEffect() {
+    target.messageLoss =
+        message ->
+            message instanceof DeleteForeignRule deletion
+                && deletion.cookie() == 3
+                && deletion.key().table() == 0;
+    var result = startMove(1, /* isDryRun= */ false);
+    runAndCheckPackets(12_000);
+    assertEquals(Reason.INVALID_ARGUMENT, getReason(result));
+    assertTrue(result.exceptionNow().getMessage().contains("priority 3, cookie 0x3"));
+    assertEquals(
+        RULE_COUNT, target.foreignRules.stream().filter(rule -> rule.table() == 0).count());
+    assertEquals(1, target.foreignRules.stream().filter(rule -> rule.cookie() == 3).count());
   }
 
   @Test

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.netquorum.southbound.openflow.FlowKey;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.Pipeline;
@@ -114,13 +116,22 @@ public final class ForeignRules {
    */
   List<FlowRule> createReplacements(FlowRule rule) {
     FlowRule copy = RuleRelocation.createCopy(pipeline, rule);
-    if (!rule.match().isMpls() || rule.isDropRule()) {
+    if (!forwardsMpls(rule)) {
       return List.of(copy);
     }
+    FlowMatch match = rule.match().withEthType(FlowMatch.ANY_MPLS.ethType());
     FlowRule entry =
-        rule.withPriority(Pipeline.MPLS_ENTRY_PRIORITY)
+        rule.withKey(new FlowKey(0, Pipeline.MPLS_ENTRY_PRIORITY, match))
             .withInstructions(List.of(new Instruction.GotoTable(pipeline.handoffTable())));
     return List.of(copy, entry);
+  }
+
+  /** Returns whether a rule of table 0 names MPLS, or takes it from the drop rule by priority. */
+  boolean forwardsMpls(FlowRule rule) {
+    int dropPriority = listedDropPriority < 0 ? Pipeline.MPLS_DROP_PRIORITY : listedDropPriority;
+    return !rule.isDropRule()
+        && (rule.match().isMpls()
+            || (rule.match().ethType() == 0 && rule.priority() >= dropPriority));
   }
 
   static String describeRule(FlowRule rule) {

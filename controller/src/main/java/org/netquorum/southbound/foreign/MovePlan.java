@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.RuleRelocation;
+import org.netquorum.southbound.openflow.SwitchMessage.Group;
+import org.netquorum.southbound.openflow.TableReferences;
 
 /**
  * The changes that move the foreign rules of table 0 to the handoff table. A packet gets the same
@@ -24,7 +26,10 @@ import org.netquorum.southbound.openflow.RuleRelocation;
  *       match of each packet that it takes.
  * </ol>
  *
- * @param refusalReasons one sentence per rule whose behavior the move cannot preserve
+ * <p>That holds only if no packet reaches these tables a second time. So every foreign rule and
+ * group must consist of known instructions that lead elsewhere ({@link TableReferences}).
+ *
+ * @param refusalReasons one sentence per rule or group whose behavior the move may change
  */
 public record MovePlan(
     List<FlowRule> copies,
@@ -34,8 +39,9 @@ public record MovePlan(
   /** Bounds the time for which planning holds the switch thread. */
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
 
+  /** {@code groups} may be empty if no rule uses a group. */
   public static MovePlan create(
-      Pipeline pipeline, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+      Pipeline pipeline, List<FlowRule> listedRules, List<Group> groups, IntPredicate isLinkPort) {
     ForeignRules foreign = new ForeignRules(pipeline, listedRules);
     List<FlowRule> originals =
         foreign.listMisplacedRules().stream()
@@ -46,21 +52,29 @@ public record MovePlan(
     Set<FlowRule> listed = new HashSet<>(listedRules);
     // An interrupted move has deleted originals up to the lowest remaining priority, after copying
     // all. Their copies must not count against its repetition.
+    boolean isCopied = listed.containsAll(replacements);
     int minPriority =
-        (originals.isEmpty() ? 0 : originals.getFirst().priority())
-            + (listed.containsAll(replacements) ? 1 : 0);
+        (originals.isEmpty() ? 0 : originals.getFirst().priority()) + (isCopied ? 1 : 0);
+    List<FlowRule> otherEntryRules =
+        foreign.listMplsEntryRules().stream()
+            .filter(rule -> !isCopied && !replacements.contains(rule))
+            .toList();
     List<FlowRule> residents =
         foreign.listHandoffTable().stream()
             .filter(rule -> rule.priority() >= minPriority && !replacements.contains(rule))
             .toList();
     List<String> refusalReasons = new ArrayList<>();
-    if ((long) originals.size() * residents.size() > MAX_COMPARISON_COUNT) {
+    int comparedCount = residents.size() + otherEntryRules.size();
+    if ((long) originals.size() * comparedCount > MAX_COMPARISON_COUNT) {
       refusalReasons.add(
           "%d rules to move and %d in the handoff table need more than %d comparisons"
-              .formatted(originals.size(), residents.size(), MAX_COMPARISON_COUNT));
+              .formatted(originals.size(), comparedCount, MAX_COMPARISON_COUNT));
     } else {
       for (FlowRule rule : originals) {
-        String refusalReason = findRefusalReason(pipeline, rule, residents, isLinkPort);
+        String refusalReason = findRefusalReason(pipeline, foreign, rule, isLinkPort);
+        if (refusalReason == null) {
+          refusalReason = findOverlap(rule, residents, otherEntryRules);
+        }
         if (refusalReason != null) {
           refusalReasons.add(
               "the rule with " + ForeignRules.describeRule(rule) + " " + refusalReason);
@@ -68,12 +82,7 @@ public record MovePlan(
       }
     }
     if (!originals.isEmpty()) {
-      listedRules.stream()
-          .filter(rule -> !pipeline.isOwnedTable(rule.table()))
-          .filter(RuleRelocation::returnsToFirstTable)
-          .map(ForeignRules::describeRule)
-          .forEach(
-              rule -> refusalReasons.add("the rule with " + rule + " returns packets to table 0"));
+      refusalReasons.addAll(listAffectedElements(pipeline, listedRules, groups));
     }
     replacements.removeAll(listed);
     return new MovePlan(
@@ -84,30 +93,68 @@ public record MovePlan(
   }
 
   private static @Nullable String findRefusalReason(
-      Pipeline pipeline, FlowRule rule, List<FlowRule> residents, IntPredicate isLinkPort) {
+      Pipeline pipeline, ForeignRules foreign, FlowRule rule, IntPredicate isLinkPort) {
     if (rule.table() != 0) {
       return "is in a private table, and only rules of table 0 can be moved";
     }
     int inPort = rule.match().inPort();
-    if (rule.match().isMpls() && !rule.isDropRule() && (inPort == 0 || isLinkPort.test(inPort))) {
+    if (foreign.forwardsMpls(rule) && (inPort == 0 || isLinkPort.test(inPort))) {
       return "forwards MPLS, so its in_port must be a port that is not a link";
     }
+    return RuleRelocation.findRefusalReason(pipeline, rule);
+  }
+
+  private static @Nullable String findOverlap(
+      FlowRule rule, List<FlowRule> residents, List<FlowRule> entryRules) {
     for (FlowRule resident : residents) {
       if (resident.priority() >= rule.priority() && resident.match().overlaps(rule.match())) {
         return "would lose packets to the rule with " + ForeignRules.describeRule(resident);
       }
     }
-    return RuleRelocation.findRefusalReason(pipeline, rule);
+    for (FlowRule entry : entryRules) {
+      if (entry.priority() >= rule.priority() && entry.match().overlaps(rule.match())) {
+        return "would get the MPLS packets of the rule with " + ForeignRules.describeRule(entry);
+      }
+    }
+    return null;
+  }
+
+  /** Returns a sentence for each group and each unmoved rule whose behavior may change. */
+  private static List<String> listAffectedElements(
+      Pipeline pipeline, List<FlowRule> listedRules, List<Group> groups) {
+    List<String> reasons = new ArrayList<>();
+    for (FlowRule rule : listedRules) {
+      String reason =
+          pipeline.isOwnedTable(rule.table())
+              ? null
+              : RuleRelocation.findRefusalReason(pipeline, TableReferences.ofRule(rule));
+      if (reason != null) {
+        reasons.add("the rule with " + ForeignRules.describeRule(rule) + " " + reason);
+      }
+    }
+    for (Group group : groups) {
+      String reason = RuleRelocation.findRefusalReason(pipeline, TableReferences.ofGroup(group));
+      if (reason != null) {
+        reasons.add("the group " + Integer.toUnsignedString(group.groupId()) + " " + reason);
+      }
+    }
+    return reasons;
+  }
+
+  /**
+   * Returns a sentence for each of {@code remainingRules}: the originals that outlived their
+   * deletion, since the switch lists their match inexactly.
+   */
+  public static List<String> describeRemainingRules(List<FlowRule> remainingRules) {
+    return remainingRules.stream()
+        .map(rule ->
+            "the rule with %s has a match that OpenFlow 1.3 cannot express"
+                .formatted(ForeignRules.describeRule(rule)))
+        .toList();
   }
 
   /** Returns {@code listedRules} with the additions. */
   public List<FlowRule> applyAdditions(List<FlowRule> listedRules) {
     return Stream.of(listedRules, copies, entryRules).flatMap(List::stream).toList();
-  }
-
-  /** Returns {@code listedRules} with the additions and the deletions. */
-  public List<FlowRule> applyMove(List<FlowRule> listedRules) {
-    Set<FlowRule> deleted = new HashSet<>(originals);
-    return applyAdditions(listedRules).stream().filter(rule -> !deleted.contains(rule)).toList();
   }
 }

@@ -20,6 +20,8 @@ public sealed interface ControllerMessage {
     METERS,
     /** Reads the statistics of the marker group. A listing would include foreign groups. */
     GROUPS,
+    /** Lists the buckets of all groups. */
+    GROUP_DESCRIPTIONS,
     /** Asks for no port status while the connection is a slave. */
     DISABLE_SLAVE_PORT_STATUS,
     /** Asks for port status in every role, which is the default. */

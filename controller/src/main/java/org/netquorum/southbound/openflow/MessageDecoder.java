@@ -174,6 +174,7 @@ public final class MessageDecoder {
       case MULTIPART_FLOW -> readRules(body, last);
       case MULTIPART_AGGREGATE -> new SwitchMessage.RuleCount(body.skipBytes(16).readUnsignedInt());
       case WireFormat.MULTIPART_GROUP_STATS -> readBucketCount(body);
+      case WireFormat.MULTIPART_GROUP_DESC -> readGroups(body, last);
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
       case WireFormat.MULTIPART_METER_STATS ->
           body.isReadable() ? readMeterStatistics(body) : SwitchMessage.MeterStatistics.ABSENT;
@@ -220,6 +221,20 @@ public final class MessageDecoder {
             ? readElement(body, 0, GROUP_STATISTICS_BYTES).capacity() - GROUP_STATISTICS_BYTES
             : 0;
     return new SwitchMessage.GroupBucketCount(bucketBytes / BUCKET_STATISTICS_BYTES);
+  }
+
+  private static SwitchMessage readGroups(ByteBuf body, boolean last) {
+    List<SwitchMessage.Group> groups = new ArrayList<>();
+    while (body.isReadable()) {
+      ByteBuf group = readElement(body, 0, 8);
+      int groupId = group.skipBytes(4).readInt();
+      List<Action> actions = new ArrayList<>();
+      while (group.isReadable()) {
+        actions.addAll(InstructionCodec.readActions(readElement(group, 0, 16).skipBytes(16)));
+      }
+      groups.add(new SwitchMessage.Group(groupId, actions));
+    }
+    return new SwitchMessage.Groups(groups, last);
   }
 
   private static SwitchMessage readMeterStatistics(ByteBuf body) {

@@ -190,6 +190,12 @@ public sealed interface SwitchMessage {
   /** The number of buckets of one group; 0 if the switch lacks the group. */
   record GroupBucketCount(int count) implements SwitchMessage {}
 
+  /** A group, with the actions of all its buckets. */
+  record Group(int groupId, List<Action> actions) {}
+
+  /** One part of the list of groups. */
+  record Groups(List<Group> groups, boolean last) implements SwitchMessage {}
+
   /** A part of the meter table. */
   record Meters(List<Meter> meters, boolean last) implements SwitchMessage {}
 }

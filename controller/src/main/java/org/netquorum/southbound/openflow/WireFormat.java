@@ -37,6 +37,7 @@ final class WireFormat {
   static final int MULTIPART_AGGREGATE = 2;
   static final int MULTIPART_PORT_STATS = 4;
   static final int MULTIPART_GROUP_STATS = 6;
+  static final int MULTIPART_GROUP_DESC = 7;
   static final int MULTIPART_METER_STATS = 9;
   static final int MULTIPART_METER_CONFIG = 10;
   static final int MULTIPART_PORT_DESC = 13;

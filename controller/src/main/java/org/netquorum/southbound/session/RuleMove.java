@@ -4,8 +4,10 @@ import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.api.ApiException;
@@ -19,7 +21,9 @@ import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteForeignRule;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.RuleRelocation;
 import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.TableReferences;
 import org.netquorum.southbound.rules.ForeignRuleAudit;
 import org.netquorum.southbound.rules.RuleTable;
 
@@ -39,6 +43,7 @@ public final class RuleMove {
   private final ForeignRuleAudit audit;
   private final boolean isDryRun;
   private final List<FlowRule> listedRules = new ArrayList<>();
+  private final List<SwitchMessage.Group> groups = new ArrayList<>();
   private final IntSet commandXids = new IntOpenHashSet();
   private final CompletableFuture<MoveForeignRulesResponse> result = new CompletableFuture<>();
   private boolean hasStaticRules;
@@ -58,7 +63,7 @@ public final class RuleMove {
 
   /** The result completes on the switch thread, and lacks the switch's id. */
   public CompletableFuture<MoveForeignRulesResponse> start() {
-    channel.sendRequest(Request.RULES, this::onListingPart);
+    listRules(this::listGroups);
     return result;
   }
 
@@ -76,37 +81,84 @@ public final class RuleMove {
         "the move is incomplete, since " + cause + "; all rules still forward, so repeat the move");
   }
 
-  private void onListingPart(SwitchMessage message) {
+  private void listRules(Runnable nextStep) {
+    listedRules.clear();
+    channel.sendRequest(Request.RULES, message -> onListingPart(message, nextStep));
+  }
+
+  private void onListingPart(SwitchMessage message, Runnable nextStep) {
     if (result.isDone()) {
       return;
     }
     if (!(message instanceof SwitchMessage.Rules part)) {
-      fail(Reason.OVERLOADED, "the switch answered the request for its rules with " + message);
+      failListing(
+          Reason.OVERLOADED, "the switch answered the request for its rules with " + message);
       return;
     }
     part.rules().stream()
         .filter(rule -> !rule.isOwn() || rule.createdRevision() == 0)
         .forEach(listedRules::add);
-    if (listedRules.size() > MAX_FOREIGN_RULE_COUNT) {
-      fail(
+    // A move adds at most one entry rule per rule.
+    if (listedRules.size() > (hasStaticRules ? 2 : 1) * MAX_FOREIGN_RULE_COUNT) {
+      failListing(
           Reason.INVALID_ARGUMENT,
           "the switch has more than " + MAX_FOREIGN_RULE_COUNT + " rules of other writers");
     } else if (part.last()) {
-      executePlan(MovePlan.create(channel.getPipeline(), listedRules, audit::isLinkPort));
+      nextStep.run();
     }
   }
 
-  private void executePlan(MovePlan plan) {
-    List<String> refusalReasons = plan.refusalReasons();
-    if (!refusalReasons.isEmpty()) {
-      int listedCount = Math.min(refusalReasons.size(), MAX_LISTED_REASON_COUNT);
+  private void failListing(Reason reason, String cause) {
+    if (hasStaticRules) {
+      interrupt(cause);
+    } else {
+      fail(reason, cause);
+    }
+  }
+
+  private void listGroups() {
+    if (listedRules.stream().anyMatch(rule -> TableReferences.ofRule(rule).usesGroup())) {
+      channel.sendRequest(Request.GROUP_DESCRIPTIONS, this::onGroupsPart);
+    } else {
+      executePlan();
+    }
+  }
+
+  private void onGroupsPart(SwitchMessage message) {
+    if (result.isDone()) {
+      return;
+    }
+    if (!(message instanceof SwitchMessage.Groups part)) {
       fail(
           Reason.INVALID_ARGUMENT,
-          "no rule was moved: "
-              + String.join("; ", refusalReasons.subList(0, listedCount))
-              + (refusalReasons.size() > listedCount
-                  ? "; and " + (refusalReasons.size() - listedCount) + " more"
-                  : ""));
+          "the switch answered the request for its groups with " + message);
+      return;
+    }
+    groups.addAll(part.groups());
+    if (groups.size() > MAX_FOREIGN_RULE_COUNT) {
+      fail(
+          Reason.INVALID_ARGUMENT,
+          "the switch has more than " + MAX_FOREIGN_RULE_COUNT + " groups");
+    } else if (part.last()) {
+      executePlan();
+    }
+  }
+
+  private void refuseMove(List<String> reasons) {
+    int listedCount = Math.min(reasons.size(), MAX_LISTED_REASON_COUNT);
+    fail(
+        Reason.INVALID_ARGUMENT,
+        "no rule was moved: "
+            + String.join("; ", reasons.subList(0, listedCount))
+            + (reasons.size() > listedCount
+                ? "; and " + (reasons.size() - listedCount) + " more"
+                : ""));
+  }
+
+  private void executePlan() {
+    MovePlan plan = MovePlan.create(channel.getPipeline(), listedRules, groups, audit::isLinkPort);
+    if (!plan.refusalReasons().isEmpty()) {
+      refuseMove(plan.refusalReasons());
     } else if (isDryRun || plan.originals().isEmpty()) {
       audit.setListedRules(listedRules);
       complete(plan);
@@ -129,11 +181,32 @@ public final class RuleMove {
       sendBatches(
           splitRules(plan.originals()),
           /* isDeletion= */ true,
-          () -> {
-            audit.setListedRules(plan.applyMove(listedRules));
-            complete(plan);
-          });
+          () -> listRules(() -> verifyDeletions(plan)));
     });
+  }
+
+  /**
+   * The deletion of a rule whose match the switch lists inexactly has no effect, and its copy
+   * matches other packets. Nothing shows that earlier, so the originals then return.
+   */
+  private void verifyDeletions(MovePlan plan) {
+    audit.setListedRules(listedRules);
+    Set<FlowRule> listed = new HashSet<>(listedRules);
+    List<FlowRule> remainingRules = plan.originals().stream().filter(listed::contains).toList();
+    if (remainingRules.isEmpty()) {
+      complete(plan);
+      return;
+    }
+    addRules(
+        plan.originals().reversed().stream().filter(rule -> !listed.contains(rule)).toList(),
+        () ->
+            sendBatches(
+                splitRules(
+                    remainingRules.stream()
+                        .map(rule -> RuleRelocation.createCopy(channel.getPipeline(), rule))
+                        .toList()),
+                /* isDeletion= */ true,
+                () -> refuseMove(MovePlan.describeRemainingRules(remainingRules))));
   }
 
   private void addRules(List<FlowRule> rules, Runnable nextStep) {
@@ -158,7 +231,7 @@ public final class RuleMove {
     int priority = batch.getFirst().priority();
     for (FlowRule rule : batch) {
       // A switch may reorder the commands between two barriers.
-      if (isDeletion && rule.priority() != priority) {
+      if (rule.table() == 0 && rule.priority() != priority) {
         channel.sendRequest(Request.BARRIER, _ -> {});
         priority = rule.priority();
       }

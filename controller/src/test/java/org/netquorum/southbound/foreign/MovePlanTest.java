@@ -31,7 +31,7 @@ class MovePlanTest {
   private static final FlowRule DEFAULT_RULE = createForeignRule(0, 5, 0, FlowMatch.ANY);
 
   private static MovePlan createPlan(Pipeline pipeline, FlowRule... rules) {
-    return MovePlan.create(pipeline, List.of(rules), port -> port == LINK_PORT);
+    return MovePlan.create(pipeline, List.of(rules), List.of(), port -> port == LINK_PORT);
   }
 
   private static void assertRefused(String expected, FlowRule... rules) {
@@ -177,7 +177,7 @@ class MovePlanTest {
         createForeignRule(100, 5, 7, FlowMatch.ANY.withInPort(3)));
     Action resubmit = new Action.Opaque(ByteString.fromHex("ffff0010000023200001000400000000"));
     assertRefused(
-        "extension action",
+        "returns packets to table 0",
         DEFAULT_RULE.withInstructions(List.of(new Instruction.ApplyActions(resubmit))));
   }
 
@@ -198,6 +198,63 @@ class MovePlanTest {
     assertRefused(
         "matches metadata",
         createForeignRule(0, 5, 0, FlowMatch.ANY.withField(MatchField.ofMetadata(1, -1))));
+  }
+
+  /** LOSS-660. */
+  @Test
+  void ruleThatMayLeadBackToTheMovedRulesIsRefused() {
+    FlowRule later = createForeignRule(5, 1, 0, FlowMatch.ANY);
+    assertRefused(
+        "in table 100",
+        DEFAULT_RULE,
+        later.withInstructions(List.of(new Instruction.GotoTable(100))));
+    Instruction tableOutput = new Instruction.ApplyActions(new Action.Output(0xfffffff9));
+    assertRefused("table 0", DEFAULT_RULE, later.withInstructions(List.of(tableOutput)));
+    assertRefused("table 0", DEFAULT_RULE.withInstructions(List.of(tableOutput)));
+    assertRefused(
+        "unknown", DEFAULT_RULE, createRuleWithAction("ffff00100000232000ff000000000000"));
+    assertRefused(
+        "unknown", DEFAULT_RULE, createRuleWithAction("ffff0010000012340002000000000000"));
+    String learnFormat = "ffff0020000023200010" + "00".repeat(16) + "%02x0000000000";
+    assertRefused("table 0", DEFAULT_RULE, createRuleWithAction(learnFormat.formatted(0)));
+    FlowRule learning = createRuleWithAction(learnFormat.formatted(6));
+    assertEquals(List.of(), createPlan(PIPELINE, DEFAULT_RULE, learning).refusalReasons());
+    assertRefused("state", DEFAULT_RULE.withInstructions(learning.instructions()));
+
+    FlowRule resubmitting = createRuleWithAction("ffff0010000023200001000400000000");
+    assertEquals(List.of(), createPlan(PIPELINE, DEFAULT_RULE, resubmitting).refusalReasons());
+    assertRefused(
+        "in table 100",
+        DEFAULT_RULE,
+        createForeignRule(100, 1, 0, FlowMatch.ANY).withInstructions(resubmitting.instructions()));
+  }
+
+  /** LOSS-660. */
+  @Test
+  void ruleAboveTheDropRuleKeepsItsMplsPackets() {
+    FlowRule crossConnect = createForeignRule(0, 45_000, 7, FlowMatch.ANY.withInPort(2));
+    List<FlowRule> staticRules = new ForeignRules(PIPELINE, List.of()).createTableRules();
+    MovePlan plan = createPlan(PIPELINE, crossConnect);
+    assertEquals(List.of(), plan.refusalReasons());
+    assertEquals(
+        Set.of(7L), findOutcomes(plan.applyAdditions(staticRules), 0, FlowMatch.ofLabel(2, 16)));
+    assertRefused("in_port", createForeignRule(0, 45_000, 7, FlowMatch.ANY));
+    assertRefused("would get the MPLS packets", DEFAULT_RULE, plan.entryRules().getFirst());
+  }
+
+  /** LOSS-660. */
+  @Test
+  void vlanActionThatOpenVSwitchMayListInexactlyIsRefused() {
+    Pipeline openVSwitch = new Pipeline(Dialect.OPEN_VSWITCH, 100);
+    for (Action action : List.of(Action.PUSH_VLAN, Action.POP_VLAN)) {
+      List<Instruction> instructions = List.of(new Instruction.ApplyActions(action));
+      FlowRule rule = DEFAULT_RULE.withInstructions(instructions);
+      assertEquals(1, createPlan(openVSwitch, rule).refusalReasons().size());
+      assertEquals(List.of(), createPlan(PIPELINE, rule).refusalReasons());
+      FlowRule tagged =
+          createForeignRule(0, 5, 0, FlowMatch.ofEthernet(2, 7)).withInstructions(instructions);
+      assertEquals(List.of(), createPlan(openVSwitch, tagged).refusalReasons());
+    }
   }
 
   private static FlowRule createRuleWithAction(String hexEncoding) {

@@ -1,0 +1,155 @@
+package org.netquorum.southbound.openflow;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The tables in which the instructions of a foreign rule or group continue, or into which they
+ * learn. An instruction or action of a type that is not listed here may refer to any table.
+ */
+public final class TableReferences {
+  private static final int INSTRUCTION_WRITE_ACTIONS = 3;
+  private static final int INSTRUCTION_CLEAR_ACTIONS = 5;
+  private static final int ACTION_GROUP = 22;
+  private static final int MAX_STANDARD_ACTION = 27;
+  private static final int EXPERIMENTER = 0xffff;
+  private static final int TABLE_PORT = 0xfffffff9;
+
+  private static final int NICIRA_ID = 0x2320;
+  private static final int NICIRA_RESUBMIT = 1;
+  private static final int NICIRA_RESUBMIT_TABLE = 14;
+  private static final int NICIRA_LEARN = 16;
+  private static final int NICIRA_FIN_TIMEOUT = 19;
+  private static final int NICIRA_CONJUNCTION = 34;
+  private static final int NICIRA_CONNTRACK = 35;
+  private static final int NICIRA_CLONE = 42;
+  private static final int NICIRA_RESUBMIT_CONNTRACK = 44;
+  private static final int NICIRA_LIMITED_LEARN = 45;
+
+  /** The table of the rule in a {@code resubmit}, and no table in a {@code ct}. */
+  private static final int UNSET_TABLE = 0xff;
+
+  /**
+   * The Nicira actions that name no table. They change header fields, registers or the queue, or
+   * output, sample, annotate or drop the packet.
+   */
+  private static final Set<Integer> TABLE_INDEPENDENT_SUBTYPES =
+      Set.of(
+          2, 4, 5, 6, 7, 8, 9, 10, 12, 13, 15, 17, 18, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30,
+          31, 32, 33, 37, 38, 39, 41, 43, 46, 47, 48, 49, 50);
+
+  private final int currentTable;
+  private final BitSet tables = new BitSet();
+  private boolean hasUnknownType;
+  private boolean hasStatefulAction;
+  private boolean usesGroup;
+
+  private TableReferences(int currentTable) {
+    this.currentTable = currentTable;
+  }
+
+  public static TableReferences ofRule(FlowRule rule) {
+    TableReferences references = new TableReferences(rule.table());
+    rule.instructions().forEach(references::addInstruction);
+    return references;
+  }
+
+  /** A rule of table 0 may use the group, so that counts as the current table. */
+  public static TableReferences ofGroup(SwitchMessage.Group group) {
+    TableReferences references = new TableReferences(0);
+    group.actions().forEach(references::addAction);
+    return references;
+  }
+
+  /** Returns the referenced tables that netquorum owns, and the handoff table if it is one. */
+  public List<Integer> listPipelineTables(Pipeline pipeline) {
+    return tables.stream()
+        .filter(table -> pipeline.isOwnedTable(table) || table == pipeline.handoffTable())
+        .boxed()
+        .toList();
+  }
+
+  public boolean hasUnknownType() {
+    return hasUnknownType;
+  }
+
+  /** Returns whether an action depends on the identity of its rule, or on others of its table. */
+  boolean hasStatefulAction() {
+    return hasStatefulAction;
+  }
+
+  public boolean usesGroup() {
+    return usesGroup;
+  }
+
+  private void addInstruction(Instruction instruction) {
+    switch (instruction) {
+      case Instruction.Meter _, Instruction.WriteMetadata _ -> {}
+      case Instruction.GotoTable(int table) -> tables.set(table);
+      case Instruction.ApplyActions(List<Action> actions) -> actions.forEach(this::addAction);
+      case Instruction.Opaque(ByteString encoding) -> {
+        ByteBuffer bytes = encoding.asReadOnlyByteBuffer().slice();
+        if (bytes.getChar(0) == INSTRUCTION_WRITE_ACTIONS) {
+          addActions(bytes.position(8));
+        } else {
+          hasUnknownType |= bytes.getChar(0) != INSTRUCTION_CLEAR_ACTIONS;
+        }
+      }
+    }
+  }
+
+  private void addActions(ByteBuffer bytes) {
+    InstructionCodec.readActions(Unpooled.wrappedBuffer(bytes)).forEach(this::addAction);
+  }
+
+  private void addAction(Action action) {
+    if (action instanceof Action.Output(int port, int _) && port == TABLE_PORT) {
+      tables.set(0);
+    } else if (action instanceof Action.Opaque(ByteString encoding)) {
+      ByteBuffer bytes = encoding.asReadOnlyByteBuffer().slice();
+      int type = bytes.getChar(0);
+      if (type == EXPERIMENTER && bytes.remaining() >= 16 && bytes.getInt(4) == NICIRA_ID) {
+        addNiciraAction(bytes);
+      } else {
+        usesGroup |= type == ACTION_GROUP;
+        hasUnknownType |= type > MAX_STANDARD_ACTION;
+      }
+    }
+  }
+
+  private void addNiciraAction(ByteBuffer bytes) {
+    int subtype = bytes.getChar(8);
+    switch (subtype) {
+      case NICIRA_RESUBMIT -> tables.set(currentTable);
+      case NICIRA_RESUBMIT_TABLE, NICIRA_RESUBMIT_CONNTRACK -> addTable(bytes, 12, currentTable);
+      case NICIRA_CLONE -> addActions(bytes.position(16));
+      case NICIRA_CONJUNCTION, NICIRA_FIN_TIMEOUT -> hasStatefulAction = true;
+      case NICIRA_CONNTRACK -> {
+        hasStatefulAction = true;
+        addTable(bytes, 18, /* defaultTable= */ -1);
+      }
+      case NICIRA_LEARN, NICIRA_LIMITED_LEARN -> {
+        hasStatefulAction = true;
+        addTable(bytes, 26, currentTable);
+      }
+      default -> hasUnknownType |= !TABLE_INDEPENDENT_SUBTYPES.contains(subtype);
+    }
+  }
+
+  /** {@code defaultTable} stands for {@link #UNSET_TABLE}, and is -1 for none. */
+  private void addTable(ByteBuffer bytes, int offset, int defaultTable) {
+    if (offset >= bytes.limit()) {
+      hasUnknownType = true;
+      return;
+    }
+    int storedTable = Byte.toUnsignedInt(bytes.get(offset));
+    int table = storedTable == UNSET_TABLE ? defaultTable : storedTable;
+    if (table >= 0) {
+      tables.set(table);
+    }
+  }
+}
