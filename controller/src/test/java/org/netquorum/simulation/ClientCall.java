@@ -23,9 +23,6 @@ public final class ClientCall<Q extends Message, R extends Message> {
   /** The Java client's timeout of one attempt. */
   public static final long TIMEOUT_MILLIS = 6000;
 
-  /** A controller need not detect a shorter pause; see docs/guarantees.md. */
-  private static final long MIN_DETECTED_PAUSE_NANOS = 50 * EventQueue.MILLISECOND;
-
   private final SimulatedDeployment deployment;
   private final ControllerHost host;
   private final SimulatedProcess process;
@@ -38,7 +35,6 @@ public final class ClientCall<Q extends Message, R extends Message> {
   private Runnable cancellation = () -> {};
   private long endNanos;
   private long endTimestamp = Long.MAX_VALUE;
-  private long cancellationTimestamp;
   private R response;
   private ApiException error;
   private boolean answered;
@@ -80,9 +76,15 @@ public final class ClientCall<Q extends Message, R extends Message> {
                 fenceSource,
                 arrivalNanos,
                 apiThread,
+                () -> !isComplete(),
                 bytes -> completeCall(method.parseResponse(bytes.newInput()), null, true),
                 failure -> completeCall(null, failure, true)));
     deployment.getEvents().schedule(TIMEOUT_MILLIS * EventQueue.MILLISECOND, this::abandon);
+  }
+
+  /** Stops waiting, while the network loses the cancellation. */
+  public void abandonWithoutCancellation() {
+    completeCall(null, new ApiException(Reason.OUTCOME_UNKNOWN, "abandoned by the client"), false);
   }
 
   /** Stops waiting and cancels the call, unless it is complete. */
@@ -90,13 +92,8 @@ public final class ClientCall<Q extends Message, R extends Message> {
     if (isComplete()) {
       return;
     }
-    completeCall(null, new ApiException(Reason.OUTCOME_UNKNOWN, "abandoned by the client"), false);
-    apiThread.execute(() -> {
-      cancellation.run();
-      if (deployment.getNanos() - endNanos < MIN_DETECTED_PAUSE_NANOS) {
-        cancellationTimestamp = deployment.takeTimestamp();
-      }
-    });
+    abandonWithoutCancellation();
+    apiThread.execute(() -> cancellation.run());
   }
 
   private void completeCall(R result, ApiException failure, boolean isAnswer) {
@@ -199,11 +196,6 @@ public final class ClientCall<Q extends Message, R extends Message> {
   /** Returns {@code Long.MAX_VALUE} until the call is complete. */
   public long getEndTimestamp() {
     return endTimestamp;
-  }
-
-  /** Returns the timestamp from which the controller must know that the caller no longer waits. */
-  public long getAbandonmentTimestamp() {
-    return Math.max(endTimestamp, cancellationTimestamp);
   }
 
   @Override

@@ -68,6 +68,21 @@ class PausedWriteTest {
     assertEquals(3, readBandwidthMbps());
   }
 
+  /** LOSS-601: the later write is applied within the limit of the renewal. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5, 20})
+  void lostCancellationDoesNotRenewTheFence(long timeoutMillis) {
+    origin.getApiThread().pause();
+    var abandoned = startResize(origin, 2);
+    deployment.getEvents().runFor(timeoutMillis);
+    abandoned.abandonWithoutCancellation();
+    startResize(leader, 3).awaitResponse();
+
+    origin.getApiThread().resume();
+    deployment.getEvents().runFor(5_000);
+    assertEquals(3, readBandwidthMbps());
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {20, 100, 350})
   void writeThatFollowsAnotherTakesEffectAfterThePause(long pauseMillis) {

@@ -2,12 +2,14 @@ package org.netquorum.server.api;
 
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.logging.RequestLogProperty;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Grant;
@@ -35,6 +37,8 @@ public final class ApiCall {
   private final @Nullable String token;
   private final ClientId client;
   private final Executor eventLoop;
+  private final long callNumber;
+  private BooleanSupplier hasUnreadInput = () -> false;
   private volatile boolean hasLargeReply;
   private volatile @Nullable Grant grant;
   private long heldBytes;
@@ -63,7 +67,7 @@ public final class ApiCall {
         new ClientId(
             31 * Objects.hashCode(token) + remote.getAddress().hashCode(), remote.getPort());
     context.setAttr(KEY, this);
-    connection.addCalls(1);
+    callNumber = connection.addCall();
     addBytes(OVERHEAD_BYTES);
     context.log().whenComplete().thenRun(this::finish);
   }
@@ -120,6 +124,24 @@ public final class ApiCall {
     return order;
   }
 
+  /**
+   * Completes with true if the caller still waited after this call, or has sent a cancellation that
+   * has reached the handler. Runs on the event loop.
+   */
+  CompletableFuture<Boolean> probeCaller() {
+    if (context.isCancelled()
+        || (!context.sessionProtocol().isMultiplex()
+            && context.log().isAvailable(RequestLogProperty.RESPONSE_HEADERS))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    // The library delivers the frames that precede an acknowledgement in tasks of their own.
+    return connection
+        .probeClient(callNumber)
+        .thenApplyAsync(
+            isOpen -> isOpen && !context.isCancelled() && !hasUnreadInput.getAsBoolean(),
+            eventLoop);
+  }
+
   /** Declares that the current message of a stream ends in the bytes last read. */
   void updateArrival() {
     arrivalNanos = connection.arrivals.getArrivalNanos();
@@ -168,6 +190,11 @@ public final class ApiCall {
     }
   }
 
+  /** Sets the test for input of a stream that may hold a cancellation. Runs on the event loop. */
+  void setUnreadInputTest(BooleanSupplier test) {
+    hasUnreadInput = test;
+  }
+
   /** Declares, before its first data, that the request is a stream. Runs on the event loop. */
   void startRequestStream() {
     queuedMessages = new QueuedMessageCounter();
@@ -195,6 +222,6 @@ public final class ApiCall {
       returnedBytes = heldBytes;
     }
     account.addBytes(-returnedBytes);
-    connection.addCalls(-1);
+    connection.removeCall();
   }
 }

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.runtime.ConnectionOrder;
@@ -30,17 +31,23 @@ final class ApiConnection extends IdleStateHandler {
   /** Without this bound, the kernel would buffer megabytes for each client that does not read. */
   private static final long MAX_UNSENT_KERNEL_BYTES = 128 << 10;
 
+  /** Allows for several retransmissions. */
+  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+
   /** The watches in progress; any thread may change it. */
   final AtomicInteger watchCount = new AtomicInteger();
 
   final ArrivalTracker arrivals;
   private final Channel channel;
+  private final Http2Pinger pinger;
+  private @Nullable Http1Prober prober;
   private final ConnectionLimiter.Connection limitedConnection;
   private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private long requestCount;
   private @Nullable HttpRequest lastUpload;
   private CompletableFuture<?> lastCallEnd = CompletableFuture.completedFuture(true);
   private int callCount;
+  private long startedCallCount;
   private int idleIntervalCount;
   private long submittedBytes;
 
@@ -49,7 +56,8 @@ final class ApiConnection extends IdleStateHandler {
     this.channel = channel;
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
     channel.pipeline().addFirst(this);
-    arrivals = new ArrivalTracker(channel);
+    pinger = new Http2Pinger(channel);
+    arrivals = new ArrivalTracker(channel, pinger);
     limitedConnection = limiter.addConnection(ConnectionLimiter.Listener.API, channel, this::abort);
   }
 
@@ -58,9 +66,39 @@ final class ApiConnection extends IdleStateHandler {
     return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : null;
   }
 
-  void addCalls(int count) {
-    callCount += count;
-    limitedConnection.recordUse(callCount > 0);
+  /** Returns the number of earlier calls. */
+  long addCall() {
+    callCount++;
+    limitedConnection.recordUse(true);
+    return startedCallCount++;
+  }
+
+  void removeCall() {
+    limitedConnection.recordUse(--callCount > 0);
+  }
+
+  /**
+   * Completes with true if a round trip has shown that the client still had this connection open
+   * after this call. In HTTP/2, all that it had written until then has also been read.
+   *
+   * @param callNumber from {@link #addCall}, of a call whose response has not started
+   */
+  CompletableFuture<Boolean> probeClient(long callNumber) {
+    CompletableFuture<Boolean> result;
+    if (pinger.isHttp2()) {
+      result = pinger.sendPing();
+    } else if (channel.isOpen() && callNumber == startedCallCount - callCount) {
+      // HTTP/1 calls end in their order, so the next output is the response of this one.
+      prober = prober == null ? new Http1Prober(channel.pipeline().context(this)) : prober;
+      result = prober.sendProbe();
+    } else {
+      return CompletableFuture.completedFuture(false);
+    }
+    var timeout =
+        channel
+            .eventLoop()
+            .schedule(() -> result.complete(false), PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    return result.whenComplete((_, _) -> timeout.cancel(false));
   }
 
   /** Returns the position of a request that has just arrived on this HTTP/1 connection. */

@@ -5,10 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http2.Http2ConnectionDecoder;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import org.netquorum.transport.ProcessClock;
 
 /**
@@ -27,13 +23,11 @@ final class ArrivalTracker extends ChannelDuplexHandler {
   private static final long KERNEL_TICK_MILLIS = 10;
 
   private final PollClock clock;
+  private final Http2Pinger pinger;
   private long arrivalNanos = ProcessClock.getNanos();
 
   /** The last time at which input may have been left unread. */
   private long backlogNanos = arrivalNanos;
-
-  /** The time and payload of the last HTTP/2 ping, or 0. */
-  private long pingNanos;
 
   private boolean needsPing;
   private boolean isAwaitingPing;
@@ -41,7 +35,8 @@ final class ArrivalTracker extends ChannelDuplexHandler {
   private long eventCount;
   private long eventBytes;
 
-  ArrivalTracker(Channel channel) {
+  ArrivalTracker(Channel channel, Http2Pinger pinger) {
+    this.pinger = pinger;
     if (channel instanceof EpollSocketChannel socket) {
       // Nothing was sent yet, so this is the age of the connection, with its time in the accept
       // queue.
@@ -81,8 +76,8 @@ final class ArrivalTracker extends ChannelDuplexHandler {
       recordBacklog();
     }
     eventBytes = 0;
-    if (needsPing && !isAwaitingPing) {
-      sendPing(context.channel());
+    if (needsPing && !isAwaitingPing && pinger.isHttp2()) {
+      sendPing();
     }
     context.fireChannelReadComplete();
     isReadContinued = context.channel().config().isAutoRead();
@@ -104,35 +99,16 @@ final class ArrivalTracker extends ChannelDuplexHandler {
   }
 
   /** The acknowledgement follows everything that the client had written before the ping. */
-  private void sendPing(Channel channel) {
-    ChannelHandlerContext context = channel.pipeline().context(Http2ConnectionHandler.class);
-    if (context == null) {
-      return;
-    }
-    Http2ConnectionHandler http2 = (Http2ConnectionHandler) context.handler();
-    if (pingNanos == 0) {
-      observeAcknowledgements(http2.decoder());
-    }
-    pingNanos = ProcessClock.getNanos();
+  private void sendPing() {
+    long pingNanos = ProcessClock.getNanos();
     needsPing = false;
     isAwaitingPing = true;
-    http2.encoder().writePing(context, false, pingNanos, context.newPromise());
-    context.flush();
-  }
-
-  private void observeAcknowledgements(Http2ConnectionDecoder decoder) {
-    decoder.frameListener(
-        new Http2FrameListenerDecorator(decoder.frameListener()) {
-          @Override
-          public void onPingAckRead(ChannelHandlerContext context, long data)
-              throws Http2Exception {
-            if (data == pingNanos) {
+    var _ =
+        pinger
+            .sendPing()
+            .thenRun(() -> {
               isAwaitingPing = false;
               arrivalNanos = pingNanos;
-            } else {
-              super.onPingAckRead(context, data);
-            }
-          }
-        });
+            });
   }
 }

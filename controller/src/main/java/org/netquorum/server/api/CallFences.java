@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.api.ApiException;
@@ -108,12 +109,20 @@ public final class CallFences {
     return fenceMethod(
         method,
         () -> ApiCall.getCurrent().getArrivalNanos(),
-        () -> ApiCall.getCurrent().context.eventLoop());
+        () -> ApiCall.getCurrent().context.eventLoop(),
+        ApiCall::probeCaller);
   }
 
-  /** Both suppliers are called at the start of each call. */
+  /**
+   * Both suppliers are called at the start of each call.
+   *
+   * @param probeCaller see {@link ApiCall#probeCaller}
+   */
   <Q, R> ServerMethodDefinition<Q, R> fenceMethod(
-      ServerMethodDefinition<Q, R> method, LongSupplier arrivalTime, Supplier<Executor> eventLoop) {
+      ServerMethodDefinition<Q, R> method,
+      LongSupplier arrivalTime,
+      Supplier<Executor> eventLoop,
+      Function<ApiCall, CompletableFuture<Boolean>> probeCaller) {
     if (!FenceToken.isWriteMethod(method.getMethodDescriptor())) {
       return method;
     }
@@ -128,18 +137,18 @@ public final class CallFences {
         return new ServerCall.Listener<>() {};
       }
       WriteFence fence = token == null ? source.getFenceAt(arrivalNanos) : convertToken(token);
+      ApiCall apiCall = ApiCall.getCurrent();
       // A caller's fence also guards against a proxy that reorders requests on a shared connection.
-      ConnectionOrder order =
-          token == null ? ApiCall.getCurrent().getConnectionOrder() : ConnectionOrder.NONE;
+      ConnectionOrder order = token == null ? apiCall.getConnectionOrder() : ConnectionOrder.NONE;
       Attempt first =
           new Attempt(
-              fence.withRequest(ApiCall.getCurrent().getTokenId(), order),
+              fence.withRequest(apiCall.getTokenId(), order),
               source,
               token != null && token.callId() > 0 ? token.callId() : callIdGenerator.getAsLong(),
               arrivalNanos,
               source.getNanos(),
               token != null && token.coversRetryAge());
-      return new FencedCall<>(call, headers, method.getServerCallHandler(), eventLoop.get(), first)
+      return new FencedCall<>(call, headers, method.getServerCallHandler(), eventLoop.get(), first, () -> probeCaller.apply(apiCall))
           .startCall();
     });
   }

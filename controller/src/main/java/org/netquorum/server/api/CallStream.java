@@ -85,6 +85,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
     this.methodsByName = methodsByName;
     this.caller = caller;
     this.eventLoop = eventLoop;
+    apiCall.setUnreadInputTest(() -> !batchRequested);
   }
 
   /** {@code methodsByName} has the full name of each unary method as its key. */

@@ -6,13 +6,19 @@ import org.netquorum.runtime.WriteFence;
 
 /**
  * The fences of one request whose caller sent none. The first precedes the arrival of the request,
- * so it can also precede a write that was answered before the request was sent. Later ones never
- * pass the end of the caller's minimum timeout, whenever they are taken.
+ * so it can also precede a write that was answered before the request was sent. {@link
+ * FencedCall} makes the later ones safe. They also never pass {@link
+ * FenceSource#getMinimumTimeoutNanos}, which limits the harm of a proxy that keeps waiting after
+ * its own client has gone.
  */
 final class FenceRenewal {
+  /** Each needs a probe, and {@link Http1Prober} has four. */
+  private static final int MAX_RENEWAL_COUNT = 4;
+
   private final FenceSource source;
   private final long limitNanos;
   private long logIndex;
+  private int renewalCount;
   private boolean isExhausted;
 
   FenceRenewal(FenceSource source, WriteFence first) {
@@ -24,7 +30,7 @@ final class FenceRenewal {
 
   /**
    * Returns the fence with which to repeat a request that got {@code STALE_FENCE}, or null. The
-   * request must not be repeated if it is cancelled by the time the fence is known.
+   * request may be repeated only if its caller still waits after the fence is known.
    */
   @Nullable CompletableFuture<WriteFence> renewFence() {
     if (isExhausted) {
@@ -32,7 +38,7 @@ final class FenceRenewal {
     }
     long nowNanos = source.getNanos();
     WriteFence local = source.getFenceAt(Math.min(nowNanos, limitNanos));
-    if (nowNanos <= limitNanos && local.logIndex() > logIndex) {
+    if (++renewalCount < MAX_RENEWAL_COUNT && nowNanos <= limitNanos && local.logIndex() > logIndex) {
       logIndex = local.logIndex();
       return CompletableFuture.completedFuture(local);
     }

@@ -61,6 +61,6 @@ public interface FenceSource {
   /** Completes once every write that was answered before is applied, or with {@code NO_QUORUM}. */
   CompletableFuture<?> awaitCompletedWrites();
 
-  /** Returns how long a caller that sends no fence and no cancellation is assumed to wait. */
+  /** Returns the time after the arrival of a request up to which its fence may be renewed. */
   long getMinimumTimeoutNanos();
 }

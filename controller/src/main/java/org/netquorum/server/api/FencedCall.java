@@ -11,13 +11,18 @@ import io.grpc.Status;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.runtime.WriteFence;
 import org.netquorum.server.api.CallFences.Attempt;
 
-/** Runs the handler of one write with its fence, and again with each {@link FenceRenewal}. */
+/**
+ * Runs the handler of one write with its fence, and again with each {@link FenceRenewal}. A renewed
+ * fence is used only once a round trip to the caller, which starts after the fence is known, has
+ * shown that it still waits. The absence of a cancellation shows nothing, since that can be delayed.
+ */
 final class FencedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final Context context = Context.current();
   private final Metadata headers;
@@ -25,6 +30,7 @@ final class FencedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final Executor eventLoop;
   private final Attempt first;
   private final FenceRenewal renewal;
+  private final Supplier<CompletableFuture<Boolean>> probeCaller;
   private Listener<Q> listener = new Listener<>() {};
   private @Nullable Q request;
 
@@ -33,8 +39,10 @@ final class FencedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       Metadata headers,
       ServerCallHandler<Q, R> handler,
       Executor eventLoop,
-      Attempt first) {
+      Attempt first,
+      Supplier<CompletableFuture<Boolean>> probeCaller) {
     super(call);
+    this.probeCaller = probeCaller;
     this.headers = headers;
     this.handler = handler;
     this.eventLoop = eventLoop;
@@ -84,12 +92,13 @@ final class FencedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
       return;
     }
     renewed
+        .thenComposeAsync(_ -> probeCaller.get(), eventLoop)
         .thenAcceptAsync(
-            fence -> {
-              if (context.isCancelled()) {
+            isWaiting -> {
+              if (!isWaiting || context.isCancelled()) {
                 throw refusal;
               }
-              startHandler(first.withFence(fence));
+              startHandler(first.withFence(renewed.resultNow()));
               listener.onMessage(Objects.requireNonNull(request));
               listener.onHalfClose();
             },

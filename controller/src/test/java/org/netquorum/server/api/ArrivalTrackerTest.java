@@ -104,7 +104,7 @@ class ArrivalTrackerTest {
   }
 
   private void recordArrivals(Channel channel) {
-    ArrivalTracker tracker = new ArrivalTracker(channel);
+    ArrivalTracker tracker = new ArrivalTracker(channel, new Http2Pinger(channel));
     channel
         .pipeline()
         .addLast(

@@ -12,7 +12,9 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.netquorum.api.ApiException;
 import org.netquorum.model.Grant;
@@ -72,6 +74,7 @@ public final class SimulatedApiConnection {
    * Starts a unary call, and returns the action that cancels it.
    *
    * @param apiThread runs the callbacks
+   * @param isCallerWaiting the result of a round trip to the caller
    * @param onResponse receives the encoded response
    */
   public <Q, R> Runnable startCall(
@@ -80,6 +83,7 @@ public final class SimulatedApiConnection {
       FenceSource fenceSource,
       long arrivalNanos,
       Executor apiThread,
+      BooleanSupplier isCallerWaiting,
       Consumer<ByteString> onResponse,
       Consumer<ApiException> onError) {
     MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
@@ -104,7 +108,8 @@ public final class SimulatedApiConnection {
           LocalCall.start(
               apiThread,
               new CallFences(fenceSource, () -> createCallId(arrivalNanos))
-                  .fenceMethod(method, () -> arrivalNanos, () -> requestThread),
+                  .fenceMethod(method, () -> arrivalNanos, () -> requestThread,
+ _ -> CompletableFuture.completedFuture(isCallerWaiting.getAsBoolean())),
               descriptor.parseRequest(request.newInput()),
               null);
       channel.runPendingTasks();

@@ -35,7 +35,7 @@ record WriteOperation(List<ClientCall<?, ?>> attempts) {
   }
 
   long getAbandonmentTimestamp() {
-    return attempts.stream().mapToLong(ClientCall::getAbandonmentTimestamp).max().orElseThrow();
+    return attempts.stream().mapToLong(ClientCall::getEndTimestamp).max().orElseThrow();
   }
 
   boolean isOutcomeUnknown() {
