@@ -79,7 +79,7 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
     commitEntriesThrough(lastIndex);
   }
 
-  private void commitEntriesThrough(long index) {
+  void commitEntriesThrough(long index) {
     while (!uncommittedEntries.isEmpty() && uncommittedEntries.getFirst().index() <= index) {
       Entry entry = uncommittedEntries.removeFirst();
       onCommit.accept(entry.index(), entry.body());

@@ -3,6 +3,7 @@ package org.netquorum.reservation.admission;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.BlockLog;
 import org.netquorum.consensus.ReplicatedLog;
@@ -23,6 +24,9 @@ final class DecisionLog {
 
   private static final int BLOCK_KEY_COUNT = BLOCK_BYTES / Long.BYTES;
 
+  /** Leaves room for the largest decision. */
+  private static final int ATOMIC_BLOCK_BYTES = BlockLog.MAX_BODY_BYTES * 3 / 4;
+
   /** A block gets its index later. No rule reads the log indexes in admission's state. */
   private static final long UNKNOWN_LOG_INDEX = 0;
 
@@ -36,6 +40,7 @@ final class DecisionLog {
   private long predecessorId;
   private long nextSequence;
   private boolean hasOpenBlock;
+  private boolean isAtomic;
   private boolean isClosed;
 
   /** {@code state} must include the whole tail of {@code leadership}. */
@@ -113,7 +118,25 @@ final class DecisionLog {
   void endDecision(DecisionContext context) {
     state.applyDecision(writer.endDecision(context), UNKNOWN_LOG_INDEX);
     nextSequence++;
-    if (writer.getByteCount() >= BLOCK_BYTES || keys.size() >= BLOCK_KEY_COUNT) {
+    appendFullBlock();
+  }
+
+  /**
+   * Puts the decisions of {@code task} into one block, so that all or none of them commit. Beyond
+   * {@link #ATOMIC_BLOCK_BYTES}, further blocks follow.
+   */
+  <T extends @Nullable Object> T runAtomically(Supplier<T> task) {
+    isAtomic = true;
+    T result = task.get();
+    isAtomic = false;
+    appendFullBlock();
+    return result;
+  }
+
+  private void appendFullBlock() {
+    if (isAtomic
+        ? writer.getByteCount() >= ATOMIC_BLOCK_BYTES
+        : writer.getByteCount() >= BLOCK_BYTES || keys.size() >= BLOCK_KEY_COUNT) {
       appendBlock();
     }
   }

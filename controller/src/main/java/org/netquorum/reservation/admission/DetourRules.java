@@ -19,7 +19,7 @@ import org.netquorum.reservation.wire.InventoryChunk;
 /**
  * Books the detours of an inventory change with it. Invariant: unless the change is forced, each
  * reservation whose path it breaks has a new one before any other proposal is decided
- * (journal/refused-removals.md).
+ * (journal/refused-removals.md). Most moves of a large change precede it, in batches.
  */
 final class DetourRules {
   /** Bounds the time of the searches for the reservations that changed after the origin's plan. */
@@ -28,11 +28,13 @@ final class DetourRules {
   private final DecisionLog log;
   private final PathRules pathRules;
   private final PathSearch pathSearch;
+  private final RemovalHolds removalHolds;
 
   /** The sizes that the last simulation read, so that its moves get the same rules in the log. */
   private final Int2IntMap simulatedMtusBytes = new Int2IntOpenHashMap();
 
-  DetourRules(DecisionLog log, PathSearch pathSearch) {
+  DetourRules(DecisionLog log, PathSearch pathSearch, RemovalHolds removalHolds) {
+    this.removalHolds = removalHolds;
     this.log = log;
     this.pathSearch = pathSearch;
     pathRules = new PathRules(log, this::getSimulatedMtuBytes);
@@ -67,6 +69,8 @@ final class DetourRules {
       }
     }
     if (unplanned.size() > MAX_SEARCH_COUNT && !plan.getForce()) {
+      removalHolds.holdLinks(
+          RestorationSimulator.findDegradedLinks(base, simulator.getInventory()));
       return null;
     }
     int searchCount = Math.min(unplanned.size(), MAX_SEARCH_COUNT);
@@ -88,20 +92,43 @@ final class DetourRules {
   /** Call it right after the decision of the change that was simulated. */
   void writeMoves(PendingProposal pending, List<Move> moves) {
     for (Move move : moves) {
-      ReservationRecord record = move.record();
-      Outcome outcome =
-          pathRules.moveRecord(
-              pending.getMemoryBudget(),
-              record,
-              record.bandwidthMbps(),
-              List.of(move.route()),
-              /* isAwaited= */ false);
+      Outcome outcome = writeMove(pending, move);
       if (outcome != Outcome.APPLIED) {
         throw new IllegalStateException(
-            "the simulated move of slot " + record.slot() + " has the outcome " + outcome);
+            "the simulated move of slot " + move.record().slot() + " has the outcome " + outcome);
       }
+    }
+  }
+
+  /** Makes those moves of a batch that still apply, and returns them. A new plan has the rest. */
+  Result writeBatch(PendingProposal pending) {
+    simulatedMtusBytes.clear();
+    List<Move> moves = new ArrayList<>();
+    for (DetourPlan.Detour detour : pending.proposal.getDetourPlan().getDetoursList()) {
+      ReservationRecord record = log.getState().getRecord(detour.getSlot());
+      if (record != null && record.revision() == detour.getRevision()) {
+        var move = new Move(record, detour.getRoute());
+        if (writeMove(pending, move) == Outcome.APPLIED) {
+          moves.add(move);
+        }
+      }
+    }
+    return new Result(moves, List.of());
+  }
+
+  private Outcome writeMove(PendingProposal pending, Move move) {
+    ReservationRecord record = move.record();
+    Outcome outcome =
+        pathRules.moveRecord(
+            pending.getMemoryBudget(),
+            record,
+            record.bandwidthMbps(),
+            List.of(move.route()),
+            /* isAwaited= */ false);
+    if (outcome == Outcome.APPLIED) {
       log.addKey(ReservationKeys.hashId(record.id()));
       log.endDecision(DecisionCause.INVENTORY_CHANGE, pending);
     }
+    return outcome;
   }
 }

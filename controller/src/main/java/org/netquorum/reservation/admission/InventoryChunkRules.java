@@ -3,6 +3,7 @@ package org.netquorum.reservation.admission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.reservation.state.InventoryRefusal;
@@ -40,14 +41,23 @@ final class InventoryChunkRules {
 
   /** Decides the chunk of {@code pending}, or arranges that this method is called again. */
   void decideChunk(PendingProposal pending) {
-    int originId = pending.origin.id();
     var writer =
-        new InventoryRetryQueue.Writer(originId, pending.proposal.getInventoryRequestKey());
-    InventoryChunk chunk = pending.proposal.getInventoryChunk();
-    if (!pending.checkToken()
-        || (chunk.getLast() && retries.tryDefer(writer, () -> decideChunk(pending)))) {
+        new InventoryRetryQueue.Writer(
+            pending.origin.id(), pending.proposal.getInventoryRequestKey());
+    boolean isLast = pending.proposal.getInventoryChunk().getLast();
+    if (!pending.checkToken() || (isLast && retries.tryDefer(writer, () -> decideChunk(pending)))) {
       return;
     }
+    InventoryRefusal refusal = log.runAtomically(() -> writeChunk(pending, writer));
+    if (isLast) {
+      retries.recordDecision(writer, refusal);
+    }
+  }
+
+  /** Writes the decisions of a chunk and its moves, and returns the refusal of a last chunk. */
+  private @Nullable InventoryRefusal writeChunk(
+      PendingProposal pending, InventoryRetryQueue.Writer writer) {
+    InventoryChunk chunk = pending.proposal.getInventoryChunk();
     MemoryBudget budget = pending.getMemoryBudget();
     ConnectionOrder order = pending.getConnectionOrder();
     // The fence of each reservation that the change releases, which the release raises.
@@ -68,12 +78,17 @@ final class InventoryChunkRules {
       chunk = chunk.toBuilder().setFenceSequence(state.getLastSequence()).build();
     }
     List<RestorationSimulator.Move> moves = List.of();
-    if (refusal == null && pending.proposal.hasDetourPlan()) {
+    if (refusal == null && pending.proposal.getDetourPlan().getIsBatch()) {
+      refusal = new InventoryRefusal.Conflict();
+      chunk =
+          chunk.toBuilder().setAffectedSlots(detourRules.writeBatch(pending).encodeSlots()).build();
+    } else if (refusal == null && pending.proposal.hasDetourPlan()) {
       RestorationSimulator.Result result = detourRules.simulateChange(pending, chunk);
       if (result == null) {
         refusal = new InventoryRefusal.Conflict();
       } else {
         moves = result.moves();
+        removalHolds.releaseLinks();
         chunk = chunk.toBuilder().setAffectedSlots(result.encodeSlots()).build();
       }
     }
@@ -84,18 +99,17 @@ final class InventoryChunkRules {
       long sequence = log.getWriter().getSequence();
       writeFences.recordWrite(sequence, /* previousPosition= */ 0, sequence, order);
     }
-    log.getWriter().addInventoryChunk(originId, chunk, isAccepted);
+    log.getWriter().addInventoryChunk(pending.origin.id(), chunk, isAccepted);
     log.endDecision(DecisionCause.INVENTORY_CHANGE, pending);
     detourRules.writeMoves(pending, moves);
     if (isAccepted) {
       fencesByIdKey.forEach((idKey, previous) ->
           idFences.recordWrite(idKey, previous, state.getFenceSequence(idKey), order));
     }
-    if (chunk.getLast()) {
-      retries.recordDecision(writer, refusal);
-    } else if (isAccepted) {
+    if (isAccepted && !chunk.getLast()) {
       retries.recordUpload(writer);
     }
+    return refusal;
   }
 
   /**

@@ -57,7 +57,7 @@ final class ProposalDecider {
             new InventoryRetryQueue(scheduler),
             idFences,
             removalHolds,
-            new DetourRules(log, routing.pathSearch()));
+            new DetourRules(log, routing.pathSearch(), removalHolds));
   }
 
   void decideProposals(List<PendingProposal> batch) {

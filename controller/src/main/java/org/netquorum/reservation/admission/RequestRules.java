@@ -116,6 +116,7 @@ final class RequestRules {
           && (record != null || request.hasDemand())
           && removalHolds.tryDefer(
               record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand(),
+              request.getCandidatesList(),
               () -> restartRequest(pending, request))) {
         return;
       }

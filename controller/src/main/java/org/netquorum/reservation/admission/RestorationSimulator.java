@@ -81,17 +81,22 @@ public final class RestorationSimulator {
     Inventory base = state.getInventory();
     log.getWriter().addInventoryChunk(/* originId= */ 0, lastChunk, /* accepted= */ true);
     log.endDecision();
-    Inventory changed = state.getInventory();
-    return findRecordsOnLinks(
-            changed
-                .findLinksAffectingPaths(base)
-                .filter(link ->
-                    changed.isLinkRemoved(link)
-                        ? !base.isLinkRemoved(link)
-                        : changed.getDelayMicros(link) > base.getDelayMicros(link)))
-        .stream()
+    return findRecordsOnLinks(findDegradedLinks(base, state.getInventory()).stream()).stream()
         .filter(record -> !pathRules.isValidPath(record.paths().getLast().links(), record.demand()))
         .toList();
+  }
+
+  /** Returns the directed links of {@code base} that {@code changed} removes or slows down. */
+  public static BitSet findDegradedLinks(Inventory base, Inventory changed) {
+    BitSet links = new BitSet();
+    changed
+        .findLinksAffectingPaths(base)
+        .filter(link ->
+            changed.isLinkRemoved(link)
+                ? !base.isLinkRemoved(link)
+                : changed.getDelayMicros(link) > base.getDelayMicros(link))
+        .forEach(links::set);
+    return links;
   }
 
   /** Returns the reservations whose current path has one of the directed links, in slot order. */

@@ -3,6 +3,7 @@ package org.netquorum.reservation.inventory;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.state.ReplicaState;
@@ -23,6 +24,18 @@ public record ChangeImpact(
         slots.getMovedCount(),
         slots.getDownSlotsList().stream().map(findId::apply).toList(),
         slots.getDownCount());
+  }
+
+  /** Adds the impact of a later step of the same change to that of its batches. */
+  ChangeImpact addLater(ChangeImpact later) {
+    return new ChangeImpact(
+        Stream.concat(movedIds.stream(), later.movedIds.stream())
+            .distinct()
+            .limit(RestorationSimulator.MAX_LISTED_COUNT)
+            .toList(),
+        movedCount + later.movedCount,
+        later.downIds,
+        later.downCount);
   }
 
   void writeResponse(LoadTopologyResponse.Builder response) {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.inventory;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -10,6 +11,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.admission.RestorationSimulator;
+import org.netquorum.reservation.admission.RestorationSimulator.Move;
 import org.netquorum.reservation.admission.RestorationSimulator.Result;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -25,6 +27,18 @@ import org.netquorum.reservation.wire.Route;
  * restoration. It runs off the state thread, on a copy of the state.
  */
 final class DetourPlanner {
+  /**
+   * Bounds the size of a proposal and of its block, and the time for which admission decides nothing
+   * else. It allows about 10,000 short detours.
+   */
+  private static final int MAX_BATCH_HOP_COUNT = 200_000;
+
+  /** The fixed cost of a move, in hops. */
+  private static final int HOPS_PER_MOVE = 16;
+
+  /** The leader treats further reservations without a path as unplanned, and so as {@code DOWN}. */
+  private static final int MAX_ENCODED_DOWN_COUNT = 50_000;
+
   private final PathPlanner planner;
   private final ReplicaState copy;
   private final MemoryBudget budget;
@@ -98,13 +112,38 @@ final class DetourPlanner {
             lacksCapacity ? Reason.NO_CAPACITY : Reason.NO_PATH, result.downRecords());
   }
 
+  /** Returns the plan that is decided with the change. */
   DetourPlan encodePlan(boolean isForced) {
     DetourPlan.Builder plan = DetourPlan.newBuilder().setForce(isForced);
     result
         .moves()
         .forEach(move -> plan.addDetours(startDetour(move.record()).setRoute(move.route())));
-    result.downRecords().forEach(record -> plan.addDetours(startDetour(record)));
+    result.downRecords().stream()
+        .limit(MAX_ENCODED_DOWN_COUNT)
+        .forEach(record -> plan.addDetours(startDetour(record)));
     return plan.build();
+  }
+
+  /** Returns the moves in batches, or none if they are few enough to be decided with the change. */
+  List<DetourPlan> encodeBatches() {
+    List<DetourPlan.Builder> batches = new ArrayList<>();
+    int hopCount = MAX_BATCH_HOP_COUNT;
+    for (Move move : result.moves()) {
+      if (hopCount >= MAX_BATCH_HOP_COUNT) {
+        batches.add(DetourPlan.newBuilder().setIsBatch(true));
+        hopCount = 0;
+      }
+      hopCount +=
+          move.record().demand().getDirectionCount()
+              * (HOPS_PER_MOVE + move.route().getLinksCount());
+      batches
+          .getLast()
+          .addDetours(
+              startDetour(move.record())
+                  .setRevision(move.record().revision())
+                  .setRoute(move.route()));
+    }
+    return batches.size() > 1 ? batches.stream().map(DetourPlan.Builder::build).toList() : List.of();
   }
 
   private static DetourPlan.Detour.Builder startDetour(ReservationRecord record) {

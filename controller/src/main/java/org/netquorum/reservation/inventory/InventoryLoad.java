@@ -2,6 +2,7 @@ package org.netquorum.reservation.inventory;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,7 +37,16 @@ final class InventoryLoad {
 
   Inventory base = Inventory.EMPTY;
   List<Integer> removedLinks = List.of();
-  @Nullable DetourPlan detourPlan;
+
+  /** The batches of moves that are still to be proposed, or the one plan of the change. */
+  final ArrayDeque<DetourPlan> detourPlans = new ArrayDeque<>();
+
+  /** The committed moves of all batches. */
+  ChangeImpact batchImpact = ChangeImpact.NONE;
+
+  /** Its count when the last batches were planned. If they move nothing, no more are planned. */
+  int movedCountBeforeBatches = -1;
+
   @Nullable InventoryChunk awaitedChunk;
   int proposedBytes;
   long chunkStartNanos;
@@ -58,14 +68,20 @@ final class InventoryLoad {
     this.reply = reply;
   }
 
+  /** Answers {@code error} if the write certainly has no effect, else {@code OUTCOME_UNKNOWN}. */
   void fail(Throwable error) {
+    if (unresolvedCount == 0 && batchImpact.movedCount() == 0) {
+      reply.completeExceptionally(error);
+      return;
+    }
+    String effect =
+        unresolvedCount > 0
+            ? "may have been applied"
+            : "stopped after " + batchImpact.movedCount() + " reservations had moved to detours";
     reply.completeExceptionally(
-        unresolvedCount == 0
-            ? error
-            : new ApiException(
-                Reason.OUTCOME_UNKNOWN,
-                "the inventory change may have been applied; repeat the request ("
-                    + error.getMessage()
-                    + ")"));
+        new ApiException(
+            Reason.OUTCOME_UNKNOWN,
+            "the inventory change %s; repeat the request (%s)"
+                .formatted(effect, error.getMessage())));
   }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.inventory;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationLog;
 import org.netquorum.reservation.StateLimit;
@@ -16,6 +18,7 @@ import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.WireValues;
+import org.netquorum.reservation.wire.DetourPlan;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
@@ -26,7 +29,8 @@ import org.netquorum.runtime.WorkClass;
 /**
  * Applies one topology or removal at a time to the inventory. The change is computed off the log
  * thread and proposed in chunks, so that a large topology delays neither heartbeats nor other
- * writes. If it breaks paths, it is proposed with their detours.
+ * writes. If it breaks paths, it is proposed with their detours. If those are many, they are first
+ * made in batches, and the change then has only the detours of reservations that came meanwhile.
  */
 final class InventoryLoadRunner {
   private static final int MAX_ATTEMPTS = 4;
@@ -55,6 +59,7 @@ final class InventoryLoadRunner {
   private final Scheduler scheduler;
   private final Executor backgroundPool;
   private final RandomGenerator random;
+  private final MoveTracker moveTracker;
   private @Nullable InventoryLoad current;
 
   /** {@code hasAbandonedPath} selects the directed links whose paths a removal waits for. */
@@ -75,6 +80,8 @@ final class InventoryLoadRunner {
     this.scheduler = scheduler;
     this.backgroundPool = backgroundPool;
     this.random = random;
+    moveTracker = new MoveTracker(state);
+    state.addListener(moveTracker);
     scheduler.repeat(1_000_000_000L, this::expireLoad);
   }
 
@@ -122,7 +129,7 @@ final class InventoryLoadRunner {
 
   private void startAttempt(InventoryLoad load) {
     load.awaitedChunk = null;
-    load.detourPlan = null;
+    load.detourPlans.clear();
     if (!tryCountAttempt(load)) {
       return;
     }
@@ -192,9 +199,19 @@ final class InventoryLoadRunner {
     long index = log.getAppliedIndex();
     var detours =
         new DetourPlanner(planner, state.copyState(), stateLimit.getBudget(), load.reply::isDone);
-    CompletableFuture.runAsync(() -> detours.planDetours(change), backgroundPool)
+    boolean mayUseBatches =
+        state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION
+            && load.batchImpact.movedCount() > load.movedCountBeforeBatches;
+    boolean isForced = load.isForced;
+    CompletableFuture.supplyAsync(
+            () -> {
+              detours.planDetours(change);
+              List<DetourPlan> batches = mayUseBatches ? detours.encodeBatches() : List.of();
+              return batches.isEmpty() ? List.of(detours.encodePlan(isForced)) : batches;
+            },
+            backgroundPool)
         .whenCompleteAsync(
-            (_, failure) -> {
+            (plans, failure) -> {
               if (failure != null) {
                 load.fail(failure);
                 return;
@@ -208,7 +225,10 @@ final class InventoryLoadRunner {
                 Inventory preview = InventoryChanges.previewChange(load.base, change);
                 replyWhenVisible(load, index, () -> complete(load, preview, detours.getImpact()));
               } else if (!load.reply.isDone()) {
-                load.detourPlan = detours.encodePlan(load.isForced);
+                load.detourPlans.addAll(plans);
+                if (plans.getFirst().getIsBatch()) {
+                  load.movedCountBeforeBatches = load.batchImpact.movedCount();
+                }
                 proposeChange(load, change);
               }
             },
@@ -277,8 +297,8 @@ final class InventoryLoadRunner {
           WireValues.createProposal(load.fence)
               .setInventoryChunk(chunk)
               .setInventoryRequestKey(load.requestKey);
-      if (chunk.getLast() && load.detourPlan != null) {
-        proposal.setDetourPlan(load.detourPlan);
+      if (chunk.getLast() && !load.detourPlans.isEmpty()) {
+        proposal.setDetourPlan(load.detourPlans.getFirst());
       }
       log.propose(WorkClass.REQUEST, proposal, this);
     }
@@ -319,7 +339,9 @@ final class InventoryLoadRunner {
     }
     load.awaitedChunk = null;
     load.unresolvedCount -= chunk.getLast() ? 1 : 0;
-    if (refusal != null) {
+    if (refusal != null && chunk.hasAffectedSlots()) {
+      endBatch(load, ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()));
+    } else if (refusal != null) {
       handleRefusal(load, refusal, state.getLastIndex());
     } else if (load.isFenceOnly) {
       ApiException absence = load.absence;
@@ -334,11 +356,8 @@ final class InventoryLoadRunner {
             }
           });
     } else if (chunk.getLast()) {
-      completeAfterGates(
-          load,
-          state.getInventory(),
-          ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()),
-          scheduler.getNanos() + GATE_TIMEOUT_NANOS);
+      completeAfterMoves(
+          load, ChangeImpact.resolveSlots(chunk.getAffectedSlots(), state.getState()));
     } else {
       long nowNanos = scheduler.getNanos();
       load.sizer.recordCommit(
@@ -348,6 +367,24 @@ final class InventoryLoadRunner {
       scheduler.execute(() ->
           proposeChunk(load, chunk.getUploadId(), chunk.getSequence() + 1, load.proposedBytes));
     }
+  }
+
+  private void endBatch(InventoryLoad load, ChangeImpact impact) {
+    load.batchImpact = load.batchImpact.addLater(impact);
+    load.detourPlans.removeFirst();
+    if (impact.movedCount() > 0) {
+      load.attemptCount = 0;
+    }
+    scheduler.execute(() -> {
+      if (load.reply.isDone()) {
+        return;
+      }
+      if (load.detourPlans.isEmpty()) {
+        startAttempt(load);
+      } else {
+        proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
+      }
+    });
   }
 
   private void handleRefusal(InventoryLoad load, InventoryRefusal refusal, long index) {
@@ -383,6 +420,24 @@ final class InventoryLoadRunner {
         });
   }
 
+  private void completeAfterMoves(InventoryLoad load, ChangeImpact impact) {
+    Inventory inventory = state.getInventory();
+    moveTracker.awaitMoves(
+        load.base,
+        impact.movedCount(),
+        isComplete -> {
+          if (isComplete) {
+            completeAfterGates(load, inventory, impact, scheduler.getNanos() + GATE_TIMEOUT_NANOS);
+          } else {
+            load.reply.completeExceptionally(
+                new ApiException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "the inventory change was applied, but some of its detours may be lost;"
+                        + " \"netquorum status\" counts the reservations that are DOWN"));
+          }
+        });
+  }
+
   private void completeAfterGates(
       InventoryLoad load, Inventory inventory, ChangeImpact impact, long deadlineNanos) {
     if (scheduler.getNanos() < deadlineNanos
@@ -402,7 +457,7 @@ final class InventoryLoadRunner {
     replyWhenVisible(
         load,
         inventory.getLogIndex(),
-        () -> load.reply.complete(new InventoryUpdate(load.base, inventory, impact)));
+        () -> load.reply.complete(new InventoryUpdate(load.base, inventory, load.batchImpact.addLater(impact))));
   }
 
   private void replyWhenVisible(InventoryLoad load, long index, Runnable action) {
