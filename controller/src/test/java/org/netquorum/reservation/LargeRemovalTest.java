@@ -130,7 +130,8 @@ class LargeRemovalTest {
     load = original.toBuilder();
     load.getLinksBuilder(0).setDelayUs(1001);
 
-    assertEquals(LARGE_COUNT, cluster.await(cluster.loadTopology(load.build())).impact().movedCount());
+    assertEquals(
+        LARGE_COUNT, cluster.await(cluster.loadTopology(load.build())).impact().movedCount());
     assertEquals(LARGE_COUNT, getDetourMbps());
   }
 

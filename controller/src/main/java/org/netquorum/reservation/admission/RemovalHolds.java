@@ -11,9 +11,9 @@ import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * Defers the writes that have invalidated an attempt of a removal, so that a busy switch or link can
- * be removed. Those are the writes of a switch's reservations, which supersede its removal, and new
- * paths on a link, which its detour plan lacks. The timeout affects only progress.
+ * Defers the writes that have invalidated an attempt of a removal, so that a busy switch or link
+ * can be removed. Those are the writes of a switch's reservations, which supersede its removal, and
+ * new paths on a link, which its detour plan lacks. The timeout affects only progress.
  */
 final class RemovalHolds {
   /** Exceeds a commit, a read and the round trip to the farthest client. */

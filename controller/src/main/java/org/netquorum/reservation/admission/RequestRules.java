@@ -520,10 +520,15 @@ final class RequestRules {
             && !Routes.entersDrain(state.getInventory(), null, request.getCandidatesList()));
   }
 
+  /** A path within one switch has no link that would reveal the removal of that switch. */
   private boolean hasValidEndpoints(Demand demand) {
+    return isSwitchPresent(demand.source()) && isSwitchPresent(demand.destination());
+  }
+
+  private boolean isSwitchPresent(int switchIndex) {
     Inventory inventory = state.getInventory();
-    return Integer.compareUnsigned(demand.source(), inventory.getSwitchCount()) < 0
-        && Integer.compareUnsigned(demand.destination(), inventory.getSwitchCount()) < 0;
+    return Integer.compareUnsigned(switchIndex, inventory.getSwitchCount()) < 0
+        && !inventory.isSwitchRemoved(switchIndex);
   }
 
   private boolean hasCurrentInventory(Request request) {

@@ -28,8 +28,8 @@ import org.netquorum.reservation.wire.Route;
  */
 final class DetourPlanner {
   /**
-   * Bounds the size of a proposal and of its block, and the time for which admission decides nothing
-   * else. It allows about 10,000 short detours.
+   * Bounds the size of a proposal and of its block, and the time for which admission decides
+   * nothing else. It allows about 10,000 short detours.
    */
   private static final int MAX_BATCH_HOP_COUNT = 200_000;
 
@@ -143,7 +143,9 @@ final class DetourPlanner {
                   .setRevision(move.record().revision())
                   .setRoute(move.route()));
     }
-    return batches.size() > 1 ? batches.stream().map(DetourPlan.Builder::build).toList() : List.of();
+    return batches.size() > 1
+        ? batches.stream().map(DetourPlan.Builder::build).toList()
+        : List.of();
   }
 
   private static DetourPlan.Detour.Builder startDetour(ReservationRecord record) {

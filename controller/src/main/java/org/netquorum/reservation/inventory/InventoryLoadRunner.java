@@ -457,7 +457,9 @@ final class InventoryLoadRunner {
     replyWhenVisible(
         load,
         inventory.getLogIndex(),
-        () -> load.reply.complete(new InventoryUpdate(load.base, inventory, load.batchImpact.addLater(impact))));
+        () ->
+            load.reply.complete(
+                new InventoryUpdate(load.base, inventory, load.batchImpact.addLater(impact))));
   }
 
   private void replyWhenVisible(InventoryLoad load, long index, Runnable action) {

@@ -14,8 +14,8 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
  * Waits for the moves of an inventory change, which are the decisions right after it. If they fill
- * more than one block, or the leader runs release 0.4.0, a change of leader can lose the later ones.
- * State thread only.
+ * more than one block, or the leader runs release 0.4.0, a change of leader can lose the later
+ * ones. State thread only.
  */
 final class MoveTracker implements ReservationTable.Listener {
   private final ReservationStateMachine state;

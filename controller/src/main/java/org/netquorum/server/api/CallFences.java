@@ -148,7 +148,13 @@ public final class CallFences {
               arrivalNanos,
               source.getNanos(),
               token != null && token.coversRetryAge());
-      return new FencedCall<>(call, headers, method.getServerCallHandler(), eventLoop.get(), first, () -> probeCaller.apply(apiCall))
+      return new FencedCall<>(
+              call,
+              headers,
+              method.getServerCallHandler(),
+              eventLoop.get(),
+              first,
+              () -> probeCaller.apply(apiCall))
           .startCall();
     });
   }

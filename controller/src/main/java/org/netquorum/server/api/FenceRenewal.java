@@ -6,10 +6,9 @@ import org.netquorum.runtime.WriteFence;
 
 /**
  * The fences of one request whose caller sent none. The first precedes the arrival of the request,
- * so it can also precede a write that was answered before the request was sent. {@link
- * FencedCall} makes the later ones safe. They also never pass {@link
- * FenceSource#getMinimumTimeoutNanos}, which limits the harm of a proxy that keeps waiting after
- * its own client has gone.
+ * so it can also precede a write that was answered before the request was sent. {@link FencedCall}
+ * makes the later ones safe. They also never pass {@link FenceSource#getMinimumTimeoutNanos}, which
+ * limits the harm of a proxy that keeps waiting after its own client has gone.
  */
 final class FenceRenewal {
   /** Each needs a probe, and {@link Http1Prober} has four. */
@@ -38,7 +37,9 @@ final class FenceRenewal {
     }
     long nowNanos = source.getNanos();
     WriteFence local = source.getFenceAt(Math.min(nowNanos, limitNanos));
-    if (++renewalCount < MAX_RENEWAL_COUNT && nowNanos <= limitNanos && local.logIndex() > logIndex) {
+    if (++renewalCount < MAX_RENEWAL_COUNT
+        && nowNanos <= limitNanos
+        && local.logIndex() > logIndex) {
       logIndex = local.logIndex();
       return CompletableFuture.completedFuture(local);
     }

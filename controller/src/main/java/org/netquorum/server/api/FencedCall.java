@@ -21,7 +21,8 @@ import org.netquorum.server.api.CallFences.Attempt;
 /**
  * Runs the handler of one write with its fence, and again with each {@link FenceRenewal}. A renewed
  * fence is used only once a round trip to the caller, which starts after the fence is known, has
- * shown that it still waits. The absence of a cancellation shows nothing, since that can be delayed.
+ * shown that it still waits. The absence of a cancellation shows nothing, since that can be
+ * delayed.
  */
 final class FencedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
   private final Context context = Context.current();

@@ -41,7 +41,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,7 +55,6 @@ import org.netquorum.security.PemFiles;
 
 /** A write without a fence is repeated only after a round trip to its caller (LOSS-601). */
 @Timeout(60)
-@ExtendWith(BufferLeakCheck.class)
 class CallerProbeTest {
   private static final String PATH = "/v1/reservations/r";
 

@@ -108,8 +108,11 @@ public final class SimulatedApiConnection {
           LocalCall.start(
               apiThread,
               new CallFences(fenceSource, () -> createCallId(arrivalNanos))
-                  .fenceMethod(method, () -> arrivalNanos, () -> requestThread,
- _ -> CompletableFuture.completedFuture(isCallerWaiting.getAsBoolean())),
+                  .fenceMethod(
+                      method,
+                      () -> arrivalNanos,
+                      () -> requestThread,
+                      _ -> CompletableFuture.completedFuture(isCallerWaiting.getAsBoolean())),
               descriptor.parseRequest(request.newInput()),
               null);
       channel.runPendingTasks();
