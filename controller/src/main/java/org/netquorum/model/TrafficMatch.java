@@ -19,6 +19,12 @@ public record TrafficMatch(
     int egressVlan) {
   public static final int FIELD_COUNT = 8;
 
+  /** The highest port number that every switch supports, and the highest of Open vSwitch. */
+  public static final int MAX_PORTABLE_PORT = 0xfeff;
+
+  private static final int OFPP_MAX = 0xffffff00;
+  private static final int OFPP_LOCAL = 0xfffffffe;
+
   /** The number of leading fields that select traffic at the ingress. */
   static final int SELECTOR_FIELD_COUNT = 6;
 
@@ -52,6 +58,15 @@ public record TrafficMatch(
         data[offset + 5],
         data[offset + 6],
         data[offset + 7]);
+  }
+
+  /**
+   * Returns whether a rule can deliver {@code payload} to exactly {@code port}. The numbers above
+   * OFPP_MAX select actions such as FLOOD, and the egress of an Ethernet service has 16 bits.
+   */
+  public static boolean isDeliverablePort(DemandOptions.Payload payload, int port) {
+    int maxPort = payload == DemandOptions.Payload.ETHERNET ? MAX_PORTABLE_PORT : OFPP_MAX;
+    return Integer.compareUnsigned(port, maxPort) <= 0 || port == OFPP_LOCAL;
   }
 
   /** Returns the match of the replies to this traffic. */

@@ -27,6 +27,7 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   private final Set<Integer> suspectedIds = new HashSet<>();
   int staleSwitchIndex = -1;
   int portSpeedMbps;
+  PortState defaultPortState = PortState.UP;
 
   /** Pairs of a switch index and a port number. */
   final Set<List<Integer>> downPorts = new HashSet<>();
@@ -130,7 +131,7 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
 
   @Override
   public PortState getPortState(int switchIndex, int port) {
-    return downPorts.contains(List.of(switchIndex, port)) ? PortState.DOWN : PortState.UP;
+    return downPorts.contains(List.of(switchIndex, port)) ? PortState.DOWN : defaultPortState;
   }
 
   @Override

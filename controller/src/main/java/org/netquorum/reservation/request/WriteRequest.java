@@ -209,9 +209,6 @@ public record WriteRequest(
       this(source, destination, maxDelayMicros, match, DemandOptions.DEFAULT);
     }
 
-    /** Open vSwitch refuses every rule that names a higher port. */
-    private static final int MAX_PORTABLE_PORT = 0xfeff;
-
     /**
      * Throws {@code INVALID_ARGUMENT} for an egress port of a link, or a port that its switch lacks
      * and is unlikely to support. A lower port that is absent is only a fault, since it may be
@@ -226,17 +223,27 @@ public record WriteRequest(
       }
     }
 
-    private static void checkPortNumber(
+    private void checkPortNumber(
         String field,
         int port,
         String switchId,
         Inventory inventory,
         SwitchStateTable switchStates) {
-      if (Integer.compareUnsigned(port, MAX_PORTABLE_PORT) > 0
-          && switchStates.getPortState(inventory.findSwitch(switchId), port) == PortState.ABSENT) {
+      if (Integer.compareUnsigned(port, TrafficMatch.MAX_PORTABLE_PORT) <= 0) {
+        return;
+      }
+      String subject = "match.%s %s".formatted(field, Integer.toUnsignedString(port));
+      PortState state = switchStates.getPortState(inventory.findSwitch(switchId), port);
+      if (state == PortState.ABSENT || !TrafficMatch.isDeliverablePort(options.payload(), port)) {
         throw Arguments.createError(
-            "match.%s %s must be at most %d, or an existing port of switch \"%s\""
-                .formatted(field, Integer.toUnsignedString(port), MAX_PORTABLE_PORT, switchId));
+            "%s must be at most %d, or for IPv4 an existing port of switch \"%s\""
+                .formatted(subject, TrafficMatch.MAX_PORTABLE_PORT, switchId));
+      }
+      if (state == PortState.UNKNOWN) {
+        throw new ApiException(
+            Reason.STALE_VIEW,
+            "%s needs the ports of switch \"%s\", which is stale or unreachable"
+                .formatted(subject, switchId));
       }
     }
 

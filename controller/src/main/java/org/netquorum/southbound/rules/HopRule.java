@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.model.TrafficMatch;
+import java.util.List;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.LabelRule;
@@ -67,11 +69,15 @@ public record HopRule(LabelRule rule, long cookieRevision) {
       }
       case LabelRule.Deliver deliver -> {
         int port = deliver.egressPort() == 0 ? FlowRule.LOCAL_PORT : deliver.egressPort();
-        yield isShared
+        FlowRule egressRule = isShared
             ? TransitRules.createServiceRule(
                 pipeline, label, cookieRevision, deliver.payload(), port)
             : TransitRules.createEgressRule(
                 pipeline, inPort, label, cookieRevision, deliver.payload(), port);
+        // Release 0.4.0 could admit such a port.
+        yield TrafficMatch.isDeliverablePort(deliver.payload(), port)
+            ? egressRule
+            : egressRule.withInstructions(List.of());
       }
     };
   }
