@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.netquorum.model.LinkState;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
+import org.netquorum.southbound.openflow.FlowRule;
 
 /** All durations are in virtual time. */
 class ResizePacingTest {
@@ -39,6 +42,42 @@ class ResizePacingTest {
         admittedKilobits + " of " + bookedKilobits + " kbit");
     fixture.events.runFor(2100);
     fixture.invariants.checkConverged();
+  }
+
+  /** Regression test of SECURITY-617: each of these edits gets a new meter with a full bucket. */
+  @Test
+  void movesWithResizesAdmitNoMoreThanWasBooked() {
+    int slot = fixture.reserve(null, 1, 0, 2, 1);
+    int durationMillis = 20_000;
+    int editCount = 0;
+    long admittedKilobits = 0;
+    for (int millis = 0; millis < durationMillis; millis++) {
+      if (fixture.records.get(slot).isConfirmed()) {
+        editCount++;
+        fixture.reroute(slot, 1 + editCount % 2, 0, 2 + editCount % 2, 1);
+      }
+      fixture.events.runFor(1);
+      for (FlowRule rule : source.listRules()) {
+        admittedKilobits += source.meterRates.get(rule.meterId()) / 1000;
+      }
+    }
+    admittedKilobits += 600 * source.executed.stream().filter(AddMeter.class::isInstance).count();
+    assertTrue(editCount > 10, editCount + " edits");
+    assertTrue(admittedKilobits <= 1.01 * 2 * durationMillis + 4 * 600, admittedKilobits + " kbit");
+  }
+
+  @Test
+  void moveFromAFailedPathIsNotPaced() {
+    int slot = fixture.reserve(null, 2, 0, 2, 1);
+    for (long bandwidthMbps : new long[] {3, 4, 2}) {
+      fixture.events.runFor(50);
+      fixture.resize(slot, bandwidthMbps);
+    }
+    fixture.events.runFor(50);
+    fixture.getController(1).linkStates.setState(fixture.inventory.findLink(0, 3), LinkState.DOWN);
+    fixture.reroute(slot, 3, 0, 3, 1);
+    fixture.events.runFor(50);
+    assertTrue(fixture.records.get(slot).isConfirmed());
   }
 
   @Test

@@ -1,10 +1,10 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.model.TrafficMatch;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.TrafficMatch;
 import org.netquorum.southbound.confirmation.RuleId;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -69,11 +69,12 @@ public record HopRule(LabelRule rule, long cookieRevision) {
       }
       case LabelRule.Deliver deliver -> {
         int port = deliver.egressPort() == 0 ? FlowRule.LOCAL_PORT : deliver.egressPort();
-        FlowRule egressRule = isShared
-            ? TransitRules.createServiceRule(
-                pipeline, label, cookieRevision, deliver.payload(), port)
-            : TransitRules.createEgressRule(
-                pipeline, inPort, label, cookieRevision, deliver.payload(), port);
+        FlowRule egressRule =
+            isShared
+                ? TransitRules.createServiceRule(
+                    pipeline, label, cookieRevision, deliver.payload(), port)
+                : TransitRules.createEgressRule(
+                    pipeline, inPort, label, cookieRevision, deliver.payload(), port);
         // Release 0.4.0 could admit such a port.
         yield TrafficMatch.isDeliverablePort(deliver.payload(), port)
             ? egressRule

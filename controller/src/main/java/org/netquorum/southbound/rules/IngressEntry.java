@@ -12,6 +12,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
+import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.FlowKey;
@@ -238,7 +239,7 @@ final class IngressEntry extends RuleEntry {
       reportIfRuleMissing(state);
     }
     DesiredState desired = table.getGates().dropIfGated(state.computeDesiredState());
-    return awaitsRevalidation(state, desired.meter()) || isPaced(desired.meter())
+    return awaitsRevalidation(state, desired.meter()) || isPaced(state, desired.meter())
         ? new DesiredState(desired.rule(), null, desired.fallbackRule())
         : desired;
   }
@@ -370,9 +371,9 @@ final class IngressEntry extends RuleEntry {
     return true;
   }
 
-  /** Returns whether the change of the installed meter must wait; if so, schedules it. */
-  private boolean isPaced(@Nullable MeterRate meter) {
-    if (pacer == null || meter == null || meter.isSpare()) {
+  /** Returns whether the change of the rate must wait; if so, schedules it. */
+  private boolean isPaced(IngressState state, @Nullable MeterRate meter) {
+    if (pacer == null || meter == null || (meter.isSpare() && !state.canDelaySpareMeter())) {
       return false;
     }
     long actualKbps = getInstalledRateKbps();
@@ -408,11 +409,11 @@ final class IngressEntry extends RuleEntry {
   void onSucceeded(TableChange change) {
     isDeleting = false;
     if (change.command() instanceof ModifyMeter modify) {
-      pacer = pacer == null ? new ResizePacer() : pacer;
-      pacer.recordRefill(
-          getContext().scheduler().getNanos(),
-          table.getMeters().getRate(modify.meterId()),
-          modify.burstKilobits());
+      recordRefill(table.getMeters().getRate(modify.meterId()), modify.burstKilobits());
+    } else if (change.command() instanceof AddMeter add) {
+      if (getInstalledRateKbps() != MeterTable.ABSENT) {
+        recordRefill(getInstalledRateKbps(), add.burstKilobits());
+      }
     } else if (needsRevalidation(change)) {
       changeNumber = table.getRevalidations().recordChange();
     }
@@ -422,6 +423,11 @@ final class IngressEntry extends RuleEntry {
       convertedRule = rule;
     }
     updateCoverage();
+  }
+
+  private void recordRefill(long previousRateKbps, long burstKilobits) {
+    pacer = pacer == null ? new ResizePacer() : pacer;
+    pacer.recordRefill(getContext().scheduler().getNanos(), previousRateKbps, burstKilobits);
   }
 
   @Override

@@ -169,6 +169,16 @@ record IngressState(
             .anyMatch(path -> path.bookedMbps() * 1000 < meter.rateKbps());
   }
 
+  /** Returns whether no spare meter exists yet, and the installed rule forwards meanwhile. */
+  boolean canDelaySpareMeter() {
+    ReservationRecord record = findUnreleased(records);
+    PathVersion path = record == null ? null : findInstalledPath(record);
+    return spareRateKbps == ABSENT
+        && installedRateKbps != ABSENT
+        && path != null
+        && PathCondition.of(linkStates, path) != PathCondition.DOWN;
+  }
+
   /** Returns the rule for an active record whose next forwarding rule cannot be written. */
   private @Nullable FlowRule selectFallbackRule(FlowRule dropRule) {
     return selectWritable(

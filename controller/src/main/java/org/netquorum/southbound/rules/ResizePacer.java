@@ -3,10 +3,10 @@ package org.netquorum.southbound.rules;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays repeated rate changes of one reservation. Each change refills the meter's bucket, which
- * admits one burst more than was booked. That excess is repaid by keeping the lower rate for a
- * while before the next increase. It also expires at 1% of the rate, so occasional resizes never
- * wait.
+ * Delays repeated rate changes of one reservation. Each change refills the meter's bucket, or with
+ * a move brings a second meter, and so admits one burst more than was booked. That excess is repaid
+ * by keeping the lower rate for a while before the next increase. It also expires at 1% of the
+ * rate, so occasional resizes never wait.
  */
 final class ResizePacer {
   /** Bounds the time to {@code INSTALLED}. It repays three default bursts at a step of 1 Mbit/s. */
