@@ -22,12 +22,22 @@ import org.netquorum.model.ReservationRecord;
 /**
  * The records by slot, encoded in cells of large int arrays. Cells are reused, so a steady load
  * leaves no long-lived garbage. A cell is never overwritten while a copy may still read it.
+ *
+ * <p>A free cell fits only records of its length. Once the free cells amount to half of the live
+ * ones, a <em>compaction</em> moves all records to new pages, a few with each change, and then drops
+ * the old pages. Apart from what copies retain, the pages therefore hold at most 1.5 times the live
+ * cells, and 2.5 times during a compaction.
  */
 final class RecordPages {
   private static final int OFFSET_BITS = 14;
   private static final int PAGE_LENGTH = 1 << OFFSET_BITS;
 
   private static final int CACHE_LINE_LENGTH = 16;
+
+  /** Free cells of up to this total length start no compaction. */
+  private static final int MIN_COMPACTED_LENGTH = 16 * PAGE_LENGTH;
+
+  private static final int COMPACTED_SLOTS_PER_CHANGE = 32;
 
   /** The address of an empty slot; page 0 does not exist. */
   private static final int NO_ADDRESS = 0;
@@ -41,10 +51,22 @@ final class RecordPages {
   /** Weak, since the log may discard a captured snapshot without writing it. */
   private final List<WeakReference<Copy>> openCopies = new ArrayList<>();
 
-  private int[][] pages = {new int[0]};
+  private int[][] pages = {IntArrays.EMPTY_ARRAY};
   private int[] addresses = new int[0];
-  private int pageCount = 1;
+  private final BitSet usedPages = new BitSet();
+  private int lastPage;
   private int usedLength = PAGE_LENGTH;
+
+  /** The total length of the cells of current records. */
+  private long liveLength;
+
+  /** The total length of the cells in {@code freeCellsByLength}. */
+  private long freeLength;
+
+  /** The pages that the running compaction drops at its end. Their cells are not reused. */
+  private final BitSet oldPages = new BitSet();
+
+  private int nextCompactedSlot;
 
   /** The pages that are shared with another instance, and so are copied before a write. */
   private final BitSet sharedPages = new BitSet();
@@ -58,11 +80,16 @@ final class RecordPages {
         (length, cells) -> copy.freeCellsByLength.put((int) length, cells.clone()));
     copy.pages = pages.clone();
     copy.addresses = addresses.clone();
-    copy.pageCount = pageCount;
+    copy.usedPages.or(usedPages);
+    copy.lastPage = lastPage;
+    copy.liveLength = liveLength;
+    copy.freeLength = freeLength;
+    copy.oldPages.or(oldPages);
+    copy.nextCompactedSlot = nextCompactedSlot;
     copy.usedLength = usedLength;
     copy.releaseCells(retainedCells);
-    copy.sharedPages.set(0, pageCount);
-    sharedPages.set(0, pageCount);
+    copy.sharedPages.or(usedPages);
+    sharedPages.or(usedPages);
     return copy;
   }
 
@@ -79,9 +106,42 @@ final class RecordPages {
     }
     removeFinishedCopies();
     if (addresses[slot] != NO_ADDRESS) {
+      liveLength -= getCellLength(viewCell(pages, addresses[slot], cell).getLength());
       releaseCell(slot, addresses[slot]);
     }
+    liveLength += record == null ? 0 : getCellLength(record.getLength());
     addresses[slot] = record == null ? NO_ADDRESS : writeCell(record);
+    if (!oldPages.isEmpty()) {
+      continueCompaction();
+    } else if (freeLength > Math.max(MIN_COMPACTED_LENGTH, liveLength / 2)) {
+      startCompaction();
+    }
+  }
+
+  private void startCompaction() {
+    oldPages.or(usedPages);
+    freeCellsByLength.clear();
+    retainedCells.clear();
+    freeLength = 0;
+    usedLength = PAGE_LENGTH;
+    nextCompactedSlot = 0;
+  }
+
+  /** An open copy has its own references to the old pages, which no longer change. */
+  private void continueCompaction() {
+    int endSlot = Math.min(addresses.length, nextCompactedSlot + COMPACTED_SLOTS_PER_CHANGE);
+    for (; nextCompactedSlot < endSlot; nextCompactedSlot++) {
+      int address = addresses[nextCompactedSlot];
+      if (oldPages.get(address >> OFFSET_BITS)) {
+        addresses[nextCompactedSlot] = writeCell(viewCell(pages, address, cell));
+      }
+    }
+    if (nextCompactedSlot == addresses.length) {
+      oldPages.stream().forEach(page -> pages[page] = IntArrays.EMPTY_ARRAY);
+      usedPages.andNot(oldPages);
+      sharedPages.andNot(oldPages);
+      oldPages.clear();
+    }
   }
 
   /**
@@ -127,7 +187,7 @@ final class RecordPages {
   }
 
   int getPageCount() {
-    return pageCount - 1;
+    return usedPages.cardinality();
   }
 
   private int getAddress(int slot) {
@@ -154,6 +214,9 @@ final class RecordPages {
   }
 
   private void releaseCell(int slot, int address) {
+    if (oldPages.get(address >> OFFSET_BITS)) {
+      return;
+    }
     for (int position = 0; position < openCopies.size(); position++) {
       Copy copy = openCopies.get(position).get();
       if (copy != null && slot < copy.addresses.length && copy.addresses[slot] == address) {
@@ -162,14 +225,16 @@ final class RecordPages {
         return;
       }
     }
-    int length = viewCell(pages, address, cell).getLength();
-    freeCellsByLength.get(getCellLength(length)).add(address);
+    int cellLength = getCellLength(viewCell(pages, address, cell).getLength());
+    freeCellsByLength.get(cellLength).add(address);
+    freeLength += cellLength;
   }
 
   private int writeCell(EncodedRecord record) {
     int cellLength = getCellLength(record.getLength());
     IntArrayList freeCells = freeCellsByLength.computeIfAbsent(cellLength, _ -> new IntArrayList());
-    int address = freeCells.isEmpty() ? allocateCell(cellLength) : freeCells.popInt();
+    freeLength -= freeCells.isEmpty() ? 0 : cellLength;
+ int address = freeCells.isEmpty() ? allocateCell(cellLength) : freeCells.popInt();
     int page = address >> OFFSET_BITS;
     if (sharedPages.get(page)) {
       pages[page] = pages[page].clone();
@@ -182,13 +247,15 @@ final class RecordPages {
   /** A cell longer than a page gets a page of its own length. */
   private int allocateCell(int cellLength) {
     if (usedLength + cellLength > PAGE_LENGTH) {
-      if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageCount);
+      lastPage = usedPages.nextClearBit(1);
+      usedPages.set(lastPage);
+      if (lastPage == pages.length) {
+        pages = Arrays.copyOf(pages, 2 * lastPage);
       }
-      pages[pageCount++] = new int[Math.max(PAGE_LENGTH, cellLength)];
+      pages[lastPage] = new int[Math.max(PAGE_LENGTH, cellLength)];
       usedLength = 0;
     }
-    int address = Math.multiplyExact(pageCount - 1, PAGE_LENGTH) + usedLength;
+    int address = Math.multiplyExact(lastPage, PAGE_LENGTH) + usedLength;
     usedLength += cellLength;
     return address;
   }

@@ -93,6 +93,50 @@ class RecordPagesTest {
     assertTrue(pages.getPageCount() <= pageCount + 1, "page count " + pages.getPageCount());
   }
 
+  @Test
+  void growingRecordsLeaveNoPagesOfTheirEarlierLengths() {
+    for (int hopCount = 1; hopCount <= 400; hopCount += 7) {
+      for (int slot = 0; slot < 4 * SLOT_COUNT; slot++) {
+        setRecord(createRecord(slot, 100 + hopCount));
+      }
+    }
+
+    RecordPages packed = new RecordPages();
+    expected.keySet().forEach(slot -> packed.setRecord(slot, pages.viewRecord(slot, new EncodedRecord())));
+    assertTrue(
+        pages.getPageCount() <= 2.5 * packed.getPageCount(),
+        pages.getPageCount() + " pages for the records of " + packed.getPageCount());
+  }
+
+  @Test
+  void copiesOfBothKindsKeepTheirRecordsAcrossCompactions() {
+    List<Runnable> checks = new ArrayList<>();
+    for (int change = 0; change < 30_000; change++) {
+      // The lengths sweep up and down, so each phase frees cells that the next cannot use.
+      int hopCount = 101 + Math.abs(change % 10_000 - 5000) / 4;
+      setRecord(createRecord(random.nextInt(SLOT_COUNT), hopCount));
+      if (change % 997 == 0) {
+        List<StoredRecord> records = List.copyOf(expected.values());
+        Stream<ReservationRecord> copy = pages.copyRecords(SLOT_COUNT);
+        RecordPages clone = pages.copy();
+        checks.add(() -> {
+          assertEquals(records, copy.map(WireValues::encodeRecord).toList());
+          for (int count = 0; count < SLOT_COUNT; count++) {
+            clone.setRecord(SLOT_COUNT, new RecordBuffer().encode(createRecord(SLOT_COUNT, 101 + count)));
+          }
+          assertEquals(records, clone.copyRecords(SLOT_COUNT).map(WireValues::encodeRecord).toList());
+        });
+      }
+      if (checks.size() > 3) {
+        checks.removeFirst().run();
+      }
+    }
+
+    assertEquals(
+        List.copyOf(expected.values()),
+        pages.copyRecords(SLOT_COUNT).map(WireValues::encodeRecord).toList());
+  }
+
   private ReservationRecord getRecord(int slot) {
     EncodedRecord record = pages.viewRecord(slot, new EncodedRecord());
     return record == null ? null : record.decode();
