@@ -24,9 +24,9 @@ import org.netquorum.model.ReservationRecord;
  * leaves no long-lived garbage. A cell is never overwritten while a copy may still read it.
  *
  * <p>A free cell fits only records of its length. Once the free cells amount to half of the live
- * ones, a <em>compaction</em> moves all records to new pages, a few with each change, and then drops
- * the old pages. Apart from what copies retain, the pages therefore hold at most 1.5 times the live
- * cells, and 2.5 times during a compaction.
+ * ones, a <em>compaction</em> moves all records to new pages, a few with each change, and then
+ * drops the old pages. Apart from what copies retain, the pages therefore hold at most 1.5 times
+ * the live cells, and 2.5 times during a compaction.
  */
 final class RecordPages {
   private static final int OFFSET_BITS = 14;
@@ -234,7 +234,7 @@ final class RecordPages {
     int cellLength = getCellLength(record.getLength());
     IntArrayList freeCells = freeCellsByLength.computeIfAbsent(cellLength, _ -> new IntArrayList());
     freeLength -= freeCells.isEmpty() ? 0 : cellLength;
- int address = freeCells.isEmpty() ? allocateCell(cellLength) : freeCells.popInt();
+    int address = freeCells.isEmpty() ? allocateCell(cellLength) : freeCells.popInt();
     int page = address >> OFFSET_BITS;
     if (sharedPages.get(page)) {
       pages[page] = pages[page].clone();

@@ -3,14 +3,14 @@ package org.netquorum.server.watch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Grant;
 
 /**
  * The most recent changes of one class, in log order. They are encoded in arrays that are reused,
@@ -29,11 +29,19 @@ final class ChangeBuffer<T> {
    */
   record Batch<T>(List<T> changes, long throughIndex, boolean isPartial) {}
 
+  /** A batch of a backlog visits this many changes per unit of its target weight. */
+  private static final int VISITS_PER_WEIGHT = 8;
+
+  private static final WatchScope FULL_SCOPE = new WatchScope(Grant.UNRESTRICTED, "");
+
   /**
-   * The last change of each key after {@code afterIndex} and through {@code throughIndex}. {@code
-   * offsets} holds their sequence numbers minus {@code startSequence}.
+   * The changes after {@code afterIndex} and through {@code throughIndex} that a resumed watcher
+   * has yet to visit: those from {@code startSequence} to before {@code endSequence}.
    */
-  record Backlog(long afterIndex, long throughIndex, long startSequence, BitSet offsets) {}
+  record Backlog(long afterIndex, long throughIndex, long startSequence, long endSequence) {}
+
+  /** {@code remainder} is null after the last batch, which alone is not partial. */
+  record BacklogBatch<T>(Batch<T> batch, @Nullable Backlog remainder) {}
 
   private record Decoded<T>(long sequence, T change) {}
 
@@ -45,6 +53,7 @@ final class ChangeBuffer<T> {
   private final Function<int[], T> decoder;
   private final ToIntFunction<T> weigher;
   private final long maxBytes;
+  private @Nullable KeyChains chains;
   private long cellBytes;
   private long firstSequence;
   private long nextSequence;
@@ -132,40 +141,64 @@ final class ChangeBuffer<T> {
         : new Batch<>(batch, Math.max(afterIndex, visibleIndex), false);
   }
 
-  /**
-   * {@code keyDecoder} gets an array that begins with an encoded change, and returns null to omit
-   * it.
-   */
-  Backlog findBacklog(
-      long afterIndex, long throughIndex, Function<int[], @Nullable Object> keyDecoder) {
-    long startSequence = findSequenceAfter(afterIndex);
-    Set<Object> keys = new HashSet<>();
-    BitSet offsets = new BitSet();
-    for (int offset = (int) (findSequenceAfter(throughIndex) - startSequence) - 1;
-        offset >= 0;
-        offset--) {
-      Object key = keyDecoder.apply(cells[toPosition(startSequence + offset)]);
-      offsets.set(offset, key != null && keys.add(key));
-    }
-    return new Backlog(afterIndex, Math.max(afterIndex, throughIndex), startSequence, offsets);
+  Backlog findBacklog(long afterIndex, long throughIndex) {
+    long endIndex = Math.max(afterIndex, throughIndex);
+    return new Backlog(
+        afterIndex, endIndex, findSequenceAfter(afterIndex), findSequenceAfter(endIndex));
   }
 
-  /** Like {@link #readChanges}, but only the last batch of a backlog is not partial. */
-  @Nullable Batch<T> readBacklog(Backlog backlog, int skipCount, int targetWeight) {
+  /**
+   * Returns the next changes of {@code backlog} that are the last of their keys, or null if the
+   * buffer no longer holds them. Its time is proportional to {@code targetWeight}, so a partial
+   * batch may be empty.
+   *
+   * @param keyDecoder see {@link ChangeFeed#decodeKey}
+   */
+  @Nullable BacklogBatch<T> readBacklog(
+      Backlog backlog,
+      WatchScope scope,
+      BiFunction<int[], WatchScope, @Nullable Object> keyDecoder,
+      int targetWeight) {
     if (backlog.afterIndex() < completeAfterIndex) {
       return null;
     }
+    long sequence = backlog.startSequence();
+    long endSequence = backlog.endSequence();
+    int visitBudget = VISITS_PER_WEIGHT * targetWeight;
+    if (chains == null) {
+      chains = new KeyChains(indexes.length);
+    }
+    if (sequence < endSequence
+        && !chains.linkChanges(
+            firstSequence,
+            endSequence,
+            visitBudget,
+            linked -> Objects.hashCode(keyDecoder.apply(cells[toPosition(linked)], FULL_SCOPE)))) {
+      return new BacklogBatch<>(new Batch<>(List.of(), backlog.afterIndex(), true), backlog);
+    }
     List<T> batch = new ArrayList<>();
     int weight = 0;
-    for (int offset :
-        backlog.offsets().stream().skip(skipCount).limit(2L * targetWeight + 1).toArray()) {
-      if (weight >= 2 * targetWeight) {
-        return new Batch<>(batch, backlog.afterIndex(), true);
+    for (; sequence < endSequence && visitBudget-- > 0 && weight < 2 * targetWeight; sequence++) {
+      Object key = keyDecoder.apply(cells[toPosition(sequence)], scope);
+      if (key == null) {
+        continue;
       }
-      batch.add(decodeChange(backlog.startSequence() + offset));
-      weight += weigher.applyAsInt(batch.getLast());
+      long later = chains.findNextSequence(sequence);
+      while (later < endSequence
+          && !key.equals(keyDecoder.apply(cells[toPosition(later)], scope))) {
+        later = chains.findNextSequence(later);
+        visitBudget--;
+      }
+      if (later >= endSequence) {
+        batch.add(decodeChange(sequence));
+        weight += weigher.applyAsInt(batch.getLast());
+      }
     }
-    return new Batch<>(batch, backlog.throughIndex(), false);
+    return sequence == endSequence
+        ? new BacklogBatch<>(new Batch<>(batch, backlog.throughIndex(), false), null)
+        : new BacklogBatch<>(
+            new Batch<>(batch, backlog.afterIndex(), true),
+            new Backlog(backlog.afterIndex(), backlog.throughIndex(), sequence, endSequence));
   }
 
   private T decodeChange(long sequence) {

@@ -19,8 +19,11 @@ import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
 import org.netquorum.reservation.RemovalBarrier;
+import org.netquorum.runtime.Caller;
+import org.netquorum.runtime.FairExecutor;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
+import org.netquorum.server.api.Callers;
 
 /**
  * Streams the visible changes of one class. Each watcher has a virtual thread that waits for the
@@ -68,6 +71,7 @@ public abstract class ChangeFeed<T, M> {
   private static final long QUORUM_TIMEOUT_NANOS = 2_000_000_000L;
 
   private final Scheduler stateThread;
+  private final FairExecutor bufferReads;
   private final ReplicatedLog log;
   private final StateClass stateClass;
   private final ChangeBuffer<T> buffer;
@@ -95,6 +99,7 @@ public abstract class ChangeFeed<T, M> {
     heldUpdates = new HeldReplies(log, stateClass);
     removals = RemovalBarrier.trackRemovals(stateThread, log, table);
     this.stateThread = stateThread;
+    bufferReads = FairExecutor.createForThread(stateThread);
     this.log = log;
     this.stateClass = stateClass;
   }
@@ -167,6 +172,7 @@ public abstract class ChangeFeed<T, M> {
 
   public final void startWatch(long resumeIndex, String idPrefix, StreamObserver<M> observer) {
     ApiCall call = ApiCall.getCurrent();
+    Caller caller = Callers.getCurrent();
     WatchScope scope = new WatchScope(call.getGrant(), idPrefix);
     ServerCallStreamObserver<M> stream = (ServerCallStreamObserver<M>) observer;
     // Without a handler, sending to a cancelled stream throws.
@@ -177,8 +183,9 @@ public abstract class ChangeFeed<T, M> {
             .unstarted(() -> {
               watcherCount.incrementAndGet();
               try (var sender =
-                  new StateSender<>(this, stream, call, scope, stateThread::getNanos)) {
-                sendChanges(resumeIndex, stream, scope, sender);
+                  new StateSender<>(
+                      this, stream, call, caller.account(), scope, stateThread::getNanos)) {
+                sendChanges(caller, resumeIndex, stream, scope, sender);
                 stream.onError(
                     new ApiException(
                             Reason.NO_QUORUM,
@@ -198,6 +205,7 @@ public abstract class ChangeFeed<T, M> {
 
   /** Returns when the stream is cancelled or the log has been unavailable for too long. */
   private void sendChanges(
+      Caller caller,
       long resumeIndex,
       ServerCallStreamObserver<M> stream,
       WatchScope scope,
@@ -211,7 +219,10 @@ public abstract class ChangeFeed<T, M> {
       CompletableFuture<Update<T>> pending = new CompletableFuture<>();
       boolean mayWait = stateThread.getNanos() - progressNanos < QUORUM_TIMEOUT_NANOS / 2;
       int messageWeight = getMessageWeight();
-      stateThread.execute(() -> readUpdate(current, scope, messageWeight, mayWait, pending));
+      bufferReads.execute(
+          caller,
+          () -> readUpdate(current, scope, messageWeight, mayWait, pending),
+          _ -> pending.complete(new Unavailable<>()));
       Update<T> update =
           pending
               .completeOnTimeout(new Unavailable<>(), QUORUM_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
@@ -223,17 +234,19 @@ public abstract class ChangeFeed<T, M> {
           cursor = new Cursor(cursor.position(), 0, true, backlog);
           hasBacklog = true;
           progressNanos = stateThread.getNanos();
+          sendNanos = progressNanos;
         }
         case FullState<T>(SharedState<T> state) -> {
           sender.startTransfer(state);
           cursor = new Cursor(state.getPosition(), 0, true, null);
         }
-        case Changes<T>(ChangeBuffer.Batch<T> batch, long batchPosition) -> {
+        case Changes<T>(ChangeBuffer.Batch<T> batch, long batchPosition, var backlog) -> {
           List<T> included =
               batch.changes().stream().filter(change -> isIncluded(change, scope)).toList();
           sender.omitElements(included);
           boolean hasPosition = !batch.isPartial() && !sender.isActive();
-          boolean endsPartialEntry = cursor.partialCount() > 0 && !batch.isPartial();
+          boolean endsPartialEntry =
+              (cursor.partialCount() > 0 || cursor.backlog() != null) && !batch.isPartial();
           if (!included.isEmpty()
               || endsPartialEntry
               || stateThread.getNanos() - sendNanos >= HEARTBEAT_NANOS) {
@@ -245,12 +258,11 @@ public abstract class ChangeFeed<T, M> {
           cursor =
               batch.isPartial()
                   ? new Cursor(
-                      batchPosition,
-                      cursor.partialCount() + batch.changes().size(),
-                      true,
-                      cursor.backlog())
+                      batchPosition, cursor.partialCount() + batch.changes().size(), true, backlog)
                   : new Cursor(batchPosition, 0, true, null);
-          hasBacklog = batch.changes().stream().mapToInt(this::getWeight).sum() >= messageWeight;
+          hasBacklog =
+              batch.isPartial()
+                  || batch.changes().stream().mapToInt(this::getWeight).sum() >= messageWeight;
           progressNanos = stateThread.getNanos();
         }
       }
@@ -291,23 +303,37 @@ public abstract class ChangeFeed<T, M> {
     if (afterIndex <= 0 || isAhead) {
       runAfterRead(result, () -> readFullState(scope, result));
     } else if (!cursor.isStarted()) {
-      runAfterRead(result, () -> readBacklog(afterIndex, scope, result));
+      runAfterRead(
+          result,
+          () ->
+              completeWhenVisible(
+                  result, new Resumption<>(buffer.findBacklog(afterIndex, log.getAppliedIndex()))));
     } else {
-      ChangeBuffer.Backlog backlog = cursor.backlog();
-      ChangeBuffer.Batch<T> batch =
-          backlog != null
-              ? buffer.readBacklog(backlog, cursor.partialCount(), messageWeight)
-              : buffer.readChanges(
-                  afterIndex,
-                  cursor.partialCount(),
-                  removals.limitIndex(log.getVisibleIndex(stateClass)),
-                  messageWeight);
-      if (batch == null) {
+      Changes<T> changes = readChanges(cursor, afterIndex, scope, messageWeight);
+      if (changes == null) {
         runAfterRead(result, () -> readFullState(scope, result));
       } else {
-        result.complete(new Changes<>(batch, batch.throughIndex() + getPositionOffset()));
+        result.complete(changes);
       }
     }
+  }
+
+  /** Returns null if the buffer no longer holds the changes after {@code cursor}. */
+  private @Nullable Changes<T> readChanges(
+      Cursor cursor, long afterIndex, WatchScope scope, int messageWeight) {
+    ChangeBuffer.Backlog backlog = cursor.backlog();
+    if (backlog != null) {
+      var next = buffer.readBacklog(backlog, scope, this::decodeKey, messageWeight);
+      return next == null ? null : createChanges(next.batch(), next.remainder());
+    }
+    long visibleIndex = removals.limitIndex(log.getVisibleIndex(stateClass));
+    var batch = buffer.readChanges(afterIndex, cursor.partialCount(), visibleIndex, messageWeight);
+    return batch == null ? null : createChanges(batch, /* remainder= */ null);
+  }
+
+  private Changes<T> createChanges(
+      ChangeBuffer.Batch<T> batch, ChangeBuffer.@Nullable Backlog remainder) {
+    return new Changes<>(batch, batch.throughIndex() + getPositionOffset(), remainder);
   }
 
   /** The read keeps a watcher that comes from another controller from going back in time. */
@@ -323,14 +349,6 @@ public abstract class ChangeFeed<T, M> {
             result.complete(new Unavailable<>());
           }
         });
-  }
-
-  private void readBacklog(long afterIndex, WatchScope scope, CompletableFuture<Update<T>> result) {
-    Resumption<T> resumption =
-        new Resumption<>(
-            buffer.findBacklog(
-                afterIndex, log.getAppliedIndex(), change -> decodeKey(change, scope)));
-    completeWhenVisible(result, resumption);
   }
 
   private void readFullState(WatchScope scope, CompletableFuture<Update<T>> result) {
@@ -401,7 +419,9 @@ public abstract class ChangeFeed<T, M> {
 
   private record Resumption<T>(ChangeBuffer.Backlog backlog) implements Update<T> {}
 
-  private record Changes<T>(ChangeBuffer.Batch<T> batch, long position) implements Update<T> {}
+  private record Changes<T>(
+      ChangeBuffer.Batch<T> batch, long position, ChangeBuffer.@Nullable Backlog remainder)
+      implements Update<T> {}
 
   private record FullState<T>(SharedState<T> state) implements Update<T> {}
 }

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.FairExecutor;
 import org.netquorum.server.api.ApiCall;
 
 /** Sends the full states of one watcher. Only the last message of each has a resume index. */
@@ -20,18 +22,21 @@ final class StateSender<T, M> implements AutoCloseable {
   private static final int MAX_VISITS_PER_MESSAGE = 1 << 16;
 
   /**
-   * Full states use at most a quarter of the cores, a message at a time and in turn. Virtual
-   * threads are not preempted, so transfers would otherwise starve the watchers that are up to
-   * date.
+   * Full states use at most a quarter of the cores, a message at a time and fairly. Virtual threads
+   * are not preempted, so transfers would otherwise starve the watchers that are up to date.
    */
-  private static final Semaphore ENCODING_PERMITS =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), /* fair= */ true);
+  private static final FairExecutor ENCODERS =
+      FairExecutor.createForPool(
+          System::nanoTime,
+          Thread::startVirtualThread,
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
 
   private record Transfer<T>(SharedState<T> state, StateCopy.Reader<T> reader) {}
 
   private final ChangeFeed<T, M> feed;
   private final ServerCallStreamObserver<M> stream;
   private final ApiCall call;
+  private final ClientId account;
   private final WatchScope scope;
   private final LongSupplier clock;
   private BitSet omittedIndexes = new BitSet();
@@ -44,11 +49,13 @@ final class StateSender<T, M> implements AutoCloseable {
       ChangeFeed<T, M> feed,
       ServerCallStreamObserver<M> stream,
       ApiCall call,
+      ClientId account,
       WatchScope scope,
       LongSupplier clock) {
     this.feed = feed;
     this.stream = stream;
     this.call = call;
+    this.account = account;
     this.scope = scope;
     this.clock = clock;
   }
@@ -95,13 +102,8 @@ final class StateSender<T, M> implements AutoCloseable {
     }
   }
 
-  private static <R> R runInTurn(Supplier<R> work) {
-    ENCODING_PERMITS.acquireUninterruptibly();
-    try {
-      return work.get();
-    } finally {
-      ENCODING_PERMITS.release();
-    }
+  private <R> R runInTurn(Supplier<R> work) {
+    return CompletableFuture.supplyAsync(work, task -> ENCODERS.execute(account, task)).join();
   }
 
   private M encodeNextMessage(StateCopy.Reader<T> reader, long position) {

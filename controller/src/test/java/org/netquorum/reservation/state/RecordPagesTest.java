@@ -102,7 +102,9 @@ class RecordPagesTest {
     }
 
     RecordPages packed = new RecordPages();
-    expected.keySet().forEach(slot -> packed.setRecord(slot, pages.viewRecord(slot, new EncodedRecord())));
+    expected
+        .keySet()
+        .forEach(slot -> packed.setRecord(slot, pages.viewRecord(slot, new EncodedRecord())));
     assertTrue(
         pages.getPageCount() <= 2.5 * packed.getPageCount(),
         pages.getPageCount() + " pages for the records of " + packed.getPageCount());
@@ -122,9 +124,11 @@ class RecordPagesTest {
         checks.add(() -> {
           assertEquals(records, copy.map(WireValues::encodeRecord).toList());
           for (int count = 0; count < SLOT_COUNT; count++) {
-            clone.setRecord(SLOT_COUNT, new RecordBuffer().encode(createRecord(SLOT_COUNT, 101 + count)));
+            clone.setRecord(
+                SLOT_COUNT, new RecordBuffer().encode(createRecord(SLOT_COUNT, 101 + count)));
           }
-          assertEquals(records, clone.copyRecords(SLOT_COUNT).map(WireValues::encodeRecord).toList());
+          assertEquals(
+              records, clone.copyRecords(SLOT_COUNT).map(WireValues::encodeRecord).toList());
         });
       }
       if (checks.size() > 3) {

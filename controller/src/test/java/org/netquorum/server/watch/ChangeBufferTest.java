@@ -3,10 +3,18 @@ package org.netquorum.server.watch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.Grant;
 
 class ChangeBufferTest {
   @Test
@@ -61,5 +69,51 @@ class ChangeBufferTest {
     assertEquals(new ChangeBuffer.Batch<>(List.of(0, 1), 1, true), buffer.readChanges(1, 0, 2, 5));
     assertEquals(new ChangeBuffer.Batch<>(List.of(2, 3), 1, true), buffer.readChanges(1, 2, 2, 5));
     assertEquals(new ChangeBuffer.Batch<>(List.of(4), 2, false), buffer.readChanges(1, 4, 2, 5));
+  }
+
+  @Test
+  void backlogHasTheLastIncludedChangeOfEachKeyAndIsReadInBoundedSteps() {
+    int capacity = 20_000;
+    ChangeBuffer<Integer> ring =
+        new ChangeBuffer<>(capacity, Long.MAX_VALUE, data -> data[0], _ -> 1);
+    WatchScope narrowScope = new WatchScope(Grant.UNRESTRICTED, "narrow");
+    AtomicInteger decodeCount = new AtomicInteger();
+    // The narrow scope lacks every third change, which therefore supersedes none.
+    BiFunction<int[], WatchScope, Object> keyDecoder =
+        (data, scope) -> {
+          decodeCount.incrementAndGet();
+          return scope.equals(narrowScope) && data[0] % 3 == 0 ? null : data[1];
+        };
+    Random random = new Random(1);
+    List<Integer> keys = new ArrayList<>(List.of(0));
+    for (int round = 0; round < 20; round++) {
+      for (int count = random.nextInt(2 * capacity); count > 0; count--) {
+        int[] cell = ring.allocateChange(keys.size(), 2);
+        cell[0] = keys.size();
+        cell[1] = random.nextInt(capacity / 2);
+        keys.add(cell[1]);
+      }
+      int afterIndex = Math.max(0, keys.size() - 1 - random.nextInt(capacity));
+      int throughIndex = random.nextInt(afterIndex, keys.size());
+      List<Integer> expected = new ArrayList<>();
+      Set<Integer> laterKeys = new HashSet<>();
+      for (int index = throughIndex; index > afterIndex; index--) {
+        if (index % 3 != 0 && laterKeys.add(keys.get(index))) {
+          expected.add(index);
+        }
+      }
+
+      List<Integer> changes = new ArrayList<>();
+      ChangeBuffer.Backlog backlog = ring.findBacklog(afterIndex, throughIndex);
+      while (backlog != null) {
+        decodeCount.set(0);
+        var next = ring.readBacklog(backlog, narrowScope, keyDecoder, /* targetWeight= */ 10);
+        assertTrue(decodeCount.get() < 300, decodeCount + " keys decoded in one step");
+        changes.addAll(next.batch().changes());
+        backlog = next.remainder();
+        assertEquals(backlog == null ? throughIndex : afterIndex, next.batch().throughIndex());
+      }
+      assertEquals(expected.reversed(), changes);
+    }
   }
 }
