@@ -393,7 +393,7 @@ public final class ControllerAssembly {
     Lifecycle lifecycle = new Lifecycle(log, network, ownership, memberProbe);
     return List.of(
         new ReservationGrpcService(
-            stateThread, reservations, reservationFeed, encoder, usageReader, backgroundPool),
+            stateThread, reservations, reservationFeed, encoder, usageReader),
         new InventoryGrpcService(
             stateThread, reservations, view.getLinkStates(), discovery, backgroundPool),
         new OwnershipGrpcService(
@@ -407,9 +407,7 @@ public final class ControllerAssembly {
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),
         new TenantGrpcService(stateThread, reservations, tokens::hasTokenOfTenant),
-        new EventGrpcService(
-            stateThread,
-            backgroundPool,
+        new EventGrpcService(stateThread, reservations.getReplyPool(),
             reservations.getReader(),
             reservationState,
             ownershipState.getTokens(),

@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.netquorum.runtime.Caller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -26,7 +27,7 @@ class ReadVisibilityTest {
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     CompletableFuture<ReservationReader.Page> listing = new CompletableFuture<>();
     reader.getReservation("r", Grant.UNRESTRICTED, read);
-    reader.listReservations(ReservationFilter.ALL, 0, 10, listing);
+    reader.listReservations(Caller.LOCAL, ReservationFilter.ALL, 0, 10, listing);
     cluster.advanceMillis(100);
     assertFalse(read.isDone(), "the read did not wait");
     assertFalse(listing.isDone(), "the listing did not wait");
@@ -65,7 +66,7 @@ class ReadVisibilityTest {
     ScriptedCluster.Replica replica = cluster.replicas.getLast();
     replica.committedReadCount = 0;
     reader.getReservation(id, Grant.UNRESTRICTED, new CompletableFuture<>());
-    reader.listReservations(ReservationFilter.ALL, 0, 10, new CompletableFuture<>());
+    reader.listReservations(Caller.LOCAL, ReservationFilter.ALL, 0, 10, new CompletableFuture<>());
     cluster.advanceMillis(100);
     return replica.committedReadCount;
   }

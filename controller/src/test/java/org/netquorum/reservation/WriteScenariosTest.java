@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import org.netquorum.runtime.Caller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -157,7 +158,7 @@ class WriteScenariosTest {
     var write = cluster.reserve(2, "r", "a", "b", 100);
     CompletableFuture<Integer> read = new CompletableFuture<>();
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
-    reader.readBookings(bookings -> bookings.getInventory().findSwitch("b"), read);
+    reader.readBookings(Caller.LOCAL, bookings -> bookings.getInventory().findSwitch("b"), read);
     cluster.advanceMillis(100);
     assertEquals(
         List.of(false, false, false), List.of(repetition.isDone(), write.isDone(), read.isDone()));
@@ -222,7 +223,7 @@ class WriteScenariosTest {
     CompletableFuture<ReservationView> read = new CompletableFuture<>();
     CompletableFuture<ReservationReader.Page> listing = new CompletableFuture<>();
     reader.getReservation("r", Grant.UNRESTRICTED, read);
-    reader.listReservations(ReservationFilter.ALL, 0, 10, listing);
+    reader.listReservations(Caller.LOCAL, ReservationFilter.ALL, 0, 10, listing);
     var release = cluster.release("r");
     cluster.advanceMillis(100);
     assertEquals(
@@ -244,7 +245,7 @@ class WriteScenariosTest {
     var write = cluster.reserve(2, "r", "a", "b", 100);
     CompletableFuture<Integer> read = new CompletableFuture<>();
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
-    reader.readBookings(bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
+    reader.readBookings(Caller.LOCAL, bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
     cluster.advanceMillis(100);
     assertEquals(List.of(false, false), List.of(write.isDone(), read.isDone()));
 

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -40,6 +41,21 @@ class UsageTest extends ThreeRouteFixture {
       sessionToken = usage.getSessionToken();
       assertFalse(sessionToken.isEmpty());
     }
+  }
+
+  @Test
+  void busyTokenLeavesSlotsOfTheIngressToOthers() {
+    startCluster();
+    reserve(createRequest("r", 30, 9000));
+    deployment.setBearerToken("busy");
+    var busyReads = Stream.generate(() -> startRead(1, REQUEST)).limit(200).toList();
+    deployment.getEvents().runFor(100);
+    deployment.setBearerToken("quiet");
+
+    assertEquals(30, startRead(2, REQUEST).awaitResponse().getRateMbps(), 1e-6);
+    assertEquals(
+        200 - 64,
+        busyReads.stream().filter(read -> read.awaitCompletion().getReason() == Reason.OVERLOADED).count());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.manager;
 
+import org.netquorum.runtime.Caller;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -55,8 +56,7 @@ public final class FailureSimulations {
   }
 
   /** The result covers the reservations within {@code grant}. Callable from any thread. */
-  public CompletableFuture<FailureImpact> simulateFailure(
-      FailureScenario scenario, Grant grant, BooleanSupplier isCancelled) {
+  public CompletableFuture<FailureImpact> simulateFailure(Caller caller, FailureScenario scenario, Grant grant, BooleanSupplier isCancelled) {
     if (scenario.getSwitch().isEmpty() == scenario.getRiskGroup().isEmpty()
         || (scenario.getPort() != 0 && scenario.getSwitch().isEmpty())) {
       throw Arguments.createError("set either switch, with an optional port, or risk_group");
@@ -67,7 +67,7 @@ public final class FailureSimulations {
     }
     CompletableFuture<Start> start = new CompletableFuture<>();
     stateThread.execute(
-        () -> reader.readState(state -> new Start(state.copy(), stateLimit.getBudget()), start));
+        () -> reader.readState(caller, state -> new Start(state.copy(), stateLimit.getBudget()), start));
     return start
         .thenApplyAsync(
             copied -> runSimulation(copied, scenario, grant, isCancelled), backgroundPool)

@@ -1,5 +1,10 @@
 package org.netquorum.reservation.manager;
 
+import org.netquorum.runtime.WorkerPool;
+import org.netquorum.reservation.inventory.DrainProgress;
+import org.netquorum.api.ListDrainsResponse;
+import org.netquorum.runtime.FairExecutor;
+import org.netquorum.runtime.Caller;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -80,6 +85,7 @@ public final class ReservationManager {
 
   private static final int READ_BATCH_SIZE = 256;
   private static final int READ_WINDOW_SIZE = 4096;
+ private static final int REPLY_THREAD_COUNT = 2;
 
   private final Scheduler scheduler;
   private final WorkScheduler<Job> searches;
@@ -92,6 +98,8 @@ public final class ReservationManager {
   private final InstallTracker installs;
   private final WriteDispatcher writes;
   private final ReservationReader reader;
+ private final FairExecutor replyPool;
+ private final DrainReader drains;
   private final FailureSimulations simulations;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;
@@ -159,7 +167,9 @@ public final class ReservationManager {
                 counters),
             () -> replicatedLog.getMembers().size(),
             random);
-    reader = new ReservationReader(log, state);
+    reader = new ReservationReader(log, state, FairExecutor.createForThread(scheduler));
+    replyPool = FairExecutor.createForPool(scheduler::getNanos, backgroundPool, REPLY_THREAD_COUNT);
+    drains = new DrainReader(scheduler, reader, state, planner, replyPool);
     simulations = new FailureSimulations(scheduler, reader, stateLimit, planner, backgroundPool);
     gateProposer = new GateProposer(log, state, scheduler);
     GateMonitor gateMonitor =
@@ -288,6 +298,15 @@ public final class ReservationManager {
 
   public ReservationReader getReader() {
     return reader;
+  }
+
+  /** Returns the clients' share of the background pool. Callable from any thread. */
+  public FairExecutor getReplyPool() {
+    return replyPool;
+  }
+
+  public DrainReader getDrainReader() {
+    return drains;
   }
 
   public FailureSimulations getSimulations() {

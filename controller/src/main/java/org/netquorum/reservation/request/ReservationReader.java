@@ -1,5 +1,9 @@
 package org.netquorum.reservation.request;
 
+import java.util.stream.Stream;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.runtime.FairExecutor;
+import org.netquorum.runtime.Caller;
 import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +27,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 
 /**
  * Linearizable reads of the reservation class. A reply is held until the state that it shows is
- * visible.
+ * visible. The reads whose cost grows with the state share the state thread through a {@link FairExecutor}.
  */
 public final class ReservationReader {
   /** A page of reservations; {@code nextSlot} is 0 on the last page. */
@@ -38,10 +42,15 @@ public final class ReservationReader {
   /** The approximate JSON size of a hop without its switch id. */
   private static final int HOP_BYTES = 48;
 
+ /** The approximate size of an excluded name as an object, without its characters. */
+ private static final int EXCLUSION_BYTES = 48;
+
   private final ReservationLog log;
   private final ReservationStateMachine state;
+ private final FairExecutor queries;
 
-  public ReservationReader(ReservationLog log, ReservationStateMachine state) {
+  public ReservationReader(ReservationLog log, ReservationStateMachine state, FairExecutor queries) {
+ this.queries = queries;
     this.log = log;
     this.state = state;
   }
@@ -90,11 +99,8 @@ public final class ReservationReader {
    * Lists in slot order, so a reservation that passes {@code filter} throughout a listing is on
    * exactly one page.
    */
-  public void listReservations(
-      ReservationFilter filter, int firstSlot, int pageSize, CompletableFuture<Page> reply) {
-    log.readState(
-        reply,
-        requireClosedNotices(
+  public void listReservations(Caller caller, ReservationFilter filter, int firstSlot, int pageSize, CompletableFuture<Page> reply) {
+    runQuery(caller, reply, requireClosedNotices(
             reply, () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply)));
   }
 
@@ -127,7 +133,8 @@ public final class ReservationReader {
             + Utf8.encodedLength(record.id())
             + MAX_JSON_CHARACTER_BYTES * record.demand().options().description().length()
             + getIdBytes(record.demand().source())
-            + 2 * getIdBytes(record.demand().destination());
+            + 2 * getIdBytes(record.demand().destination())
+ + estimateExclusionBytes(record.demand().options().exclusions());
     for (Leg leg : record.legs()) {
       PathVersion path = leg.role().isReverse() ? null : leg.getCurrentPath();
       if (path != null) {
@@ -141,6 +148,15 @@ public final class ReservationReader {
     return sizeBytes;
   }
 
+  private static long estimateExclusionBytes(DemandOptions.Exclusions exclusions) {
+    return exclusions.isEmpty()
+        ? 0
+        : Stream.of(exclusions.switches(), exclusions.regions(), exclusions.riskGroups())
+            .flatMap(List::stream)
+            .mapToLong(name -> EXCLUSION_BYTES + Utf8.encodedLength(name))
+            .sum();
+  }
+
   private long getIdBytes(int switchIndex) {
     return Utf8.encodedLength(state.getInventory().getSwitch(switchIndex).id());
   }
@@ -149,13 +165,18 @@ public final class ReservationReader {
    * Replies with the result of {@code query}, which runs on the state thread and may throw a {@link
    * ApiException}.
    */
-  public <T> void readBookings(Function<LinkBookings, T> query, CompletableFuture<T> reply) {
-    readState(replica -> query.apply(replica.getBookings()), reply);
+  public <T> void readBookings(Caller caller, Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+    readState(caller, replica -> query.apply(replica.getBookings()), reply);
   }
 
   /** Like {@link #readBookings}. */
-  public <T> void readState(Function<ReplicaState, T> query, CompletableFuture<T> reply) {
-    log.readState(reply, () -> sendResult(() -> query.apply(state.getState()), reply));
+  public <T> void readState(Caller caller, Function<ReplicaState, T> query, CompletableFuture<T> reply) {
+    runQuery(caller, reply, () -> sendResult(() -> query.apply(state.getState()), reply));
+  }
+
+  /** The state only advances, so it is still linearizable when {@code query} has its turn. */
+  private void runQuery(Caller caller, CompletableFuture<?> reply, Runnable query) {
+    log.readState(reply, () -> queries.execute(caller, query, reply::completeExceptionally));
   }
 
   private <T> void sendResult(Supplier<T> query, CompletableFuture<T> reply) {

@@ -1,5 +1,7 @@
 package org.netquorum.server.service;
 
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -42,13 +44,14 @@ public final class BackupExporter {
   }
 
   void exportBackup(ServerCallStreamObserver<BackupChunk> stream) {
-    BackupChunkStream chunks = new BackupChunkStream(stream, stateThread::getNanos);
+    Caller caller = Callers.getCurrent();
+ BackupChunkStream chunks = new BackupChunkStream(stream, stateThread::getNanos);
     ApiCall.getCurrent()
         .startLargeReply(
             CAPTURE_BYTES,
             () ->
                 Replies.<Backup>submit(
-                        stateThread, reply -> reader.readBookings(_ -> captureBackup(reply), reply))
+                        stateThread, reply -> reader.readBookings(caller, _ -> captureBackup(reply), reply))
                     .thenAcceptAsync(
                         backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {

@@ -1,5 +1,8 @@
 package org.netquorum.server.service;
 
+import org.netquorum.runtime.FairExecutor;
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +34,8 @@ import org.netquorum.server.status.StatusReporter;
 /** The API of the cluster's status and lifecycle. */
 public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
   private final Scheduler stateThread;
-  private final Executor scanPool;
+  private final FairExecutor scans;
+ private final FairExecutor statusQueries;
   private final StatusReporter status;
   private final Lifecycle lifecycle;
   private final BackupExporter backups;
@@ -44,7 +48,9 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
       Lifecycle lifecycle,
       BackupExporter backups) {
     this.stateThread = stateThread;
-    this.scanPool = scanPool;
+    // Clients check the health with a status, so it must not wait behind their other reads.
+    scans = FairExecutor.createForPool(stateThread::getNanos, scanPool, /* threadCount= */ 1);
+    statusQueries = FairExecutor.createForThread(stateThread);
     this.status = status;
     this.lifecycle = lifecycle;
     this.backups = backups;
@@ -52,12 +58,12 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
+ Caller caller = Callers.getCurrent();
     Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () ->
-            CompletableFuture.supplyAsync(status::summarizeView, scanPool)
-                .thenApplyAsync(summary -> status.getStatus(summary, grant), stateThread)
+            scans.submit(caller, status::summarizeView).thenCompose(summary -> statusQueries.submit(caller, () -> status.getStatus(summary, grant)))
                 .thenApply(full -> grant.canReadNetwork() ? full : extractReadiness(full)));
   }
 

@@ -1,5 +1,8 @@
 package org.netquorum.server.service;
 
+import org.netquorum.reservation.manager.DrainReader;
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.ApiException;
@@ -16,13 +19,14 @@ import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
 
 /** The calls of {@link InventoryGrpcService} that drain links and switches. */
-record DrainCalls(Scheduler stateThread, InventoryLoader loader) {
+record DrainCalls(Scheduler stateThread, InventoryLoader loader, DrainReader reader) {
   void setDrained(
       DrainElementRequest request, boolean isDrained, StreamObserver<ListDrainsResponse> observer) {
     String id = Arguments.checkName("switch", request.getSwitch());
     int port = request.getPort();
     Arguments.checkRange("port", Integer.toUnsignedLong(port), 0, Arguments.MAX_PORT);
     WriteFence fence = CallFences.getCurrent();
+ Caller caller = Callers.getCurrent();
     Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
@@ -30,7 +34,7 @@ record DrainCalls(Scheduler stateThread, InventoryLoader loader) {
             Replies.<InventoryUpdate>submit(
                     stateThread, reply -> loader.setDrained(id, port, isDrained, fence, reply))
                 .thenCompose(
-                    _ -> readDrains(grant).exceptionally(DrainCalls::throwUnknownOutcome)));
+                    _ -> reader.listDrains(caller, grant).exceptionally(DrainCalls::throwUnknownOutcome)));
   }
 
   /** The error of the read would tell the caller that the write had no effect. */
@@ -40,8 +44,4 @@ record DrainCalls(Scheduler stateThread, InventoryLoader loader) {
         "the change of the drain was stored, but the drains could not be read; repeat the request");
   }
 
-  CompletableFuture<ListDrainsResponse> readDrains(Grant grant) {
-    return CompletableFuture.supplyAsync(() -> loader.listDrains(grant), stateThread)
-        .thenCompose(drains -> drains);
-  }
 }

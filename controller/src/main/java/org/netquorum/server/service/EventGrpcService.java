@@ -1,5 +1,8 @@
 package org.netquorum.server.service;
 
+import org.netquorum.runtime.FairExecutor;
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -55,7 +58,7 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
   }
 
   private final Executor stateThread;
-  private final Executor backgroundPool;
+  private final FairExecutor replyPool;
   private final ReservationReader reader;
   private final ReservationStateMachine state;
   private final TokenStateMachine tokens;
@@ -63,13 +66,13 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
 
   public EventGrpcService(
       Executor stateThread,
-      Executor backgroundPool,
+      FairExecutor replyPool,
       ReservationReader reader,
       ReservationStateMachine state,
       TokenStateMachine tokens,
       TokenGrpcService tokenService) {
     this.stateThread = stateThread;
-    this.backgroundPool = backgroundPool;
+    this.replyPool = replyPool;
     this.reader = reader;
     this.state = state;
     this.tokens = tokens;
@@ -137,6 +140,7 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
       Supplier<CompletableFuture<?>> precondition,
       @Nullable String id,
       Function<Capture, EventPage> encoder) {
+ Caller caller = Callers.getCurrent();
     return ApiCall.getCurrent()
         .startLargeReply(
             Math.min(4L * MAX_PAGE_BYTES, (long) TYPICAL_JSON_EVENT_BYTES * paging.pageSize()),
@@ -146,14 +150,8 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
                     .thenCompose(_ ->
                         Replies.<Capture>submit(
                             stateThread,
-                            reply -> reader.readBookings(_ -> captureState(id), reply)))
-                    .thenApplyAsync(
-                        capture -> {
-                          try (EventCapture _ = capture.events()) {
-                            return encoder.apply(capture);
-                          }
-                        },
-                        backgroundPool));
+                            reply -> reader.readBookings(caller, _ -> captureState(id), reply)))
+                    .thenCompose(capture -> replyPool.submit(caller, () -> encoder.apply(capture)).whenComplete((_, _) -> capture.events().close())));
   }
 
   private Capture captureState(@Nullable String id) {

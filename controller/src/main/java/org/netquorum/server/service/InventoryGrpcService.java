@@ -1,5 +1,7 @@
 package org.netquorum.server.service;
 
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -61,7 +63,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
     this.linkStates = linkStates;
     this.discovery = discovery;
     this.backgroundPool = backgroundPool;
-    drains = new DrainCalls(stateThread, manager.getInventoryLoader());
+    drains = new DrainCalls(stateThread, manager.getInventoryLoader(), manager.getDrainReader());
   }
 
   @Override
@@ -100,7 +102,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void listDrains(ListDrainsRequest request, StreamObserver<ListDrainsResponse> observer) {
-    Replies.reply(observer, () -> drains.readDrains(ApiCall.getCurrent().getGrant()));
+    Replies.reply(observer, () -> drains.reader().listDrains(Callers.getCurrent(), ApiCall.getCurrent().getGrant()));
   }
 
   private void changeInventory(
@@ -117,7 +119,8 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   @Override
   public void getInventory(GetInventoryRequest request, StreamObserver<Topology> observer) {
     Inventory inventory = manager.getReader().getLocalInventory();
-    int elementCount = inventory.getPresentSwitchCount() + inventory.getPresentLinkCount();
+    Caller caller = Callers.getCurrent();
+ int elementCount = inventory.getPresentSwitchCount() + inventory.getPresentLinkCount();
     Replies.reply(
         observer,
         () ->
@@ -125,26 +128,25 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
                 .startLargeReply(
                     ELEMENT_BYTES * elementCount,
                     () ->
-                        readBookings(LinkBookings::getInventory)
-                            .thenApplyAsync(
-                                InventoryGrpcService::encodeInventory, backgroundPool)));
+                        readAndEncode(caller, LinkBookings::getInventory, InventoryGrpcService::encodeInventory)));
   }
 
   @Override
   public void discoverLinks(
       DiscoverLinksRequest request, StreamObserver<DiscoveredLinks> observer) {
+ Caller caller = Callers.getCurrent();
     Replies.reply(
         observer,
         () ->
             discovery
                 .discoverLinks()
                 .thenCompose(findings ->
-                    readBookings(LinkBookings::getInventory)
-                        .thenApplyAsync(findings::compareWith, backgroundPool)));
+                    readAndEncode(caller, LinkBookings::getInventory, findings::compareWith)));
   }
 
   @Override
   public void listLinks(ListLinksRequest request, StreamObserver<ListLinksResponse> observer) {
+ Caller caller = Callers.getCurrent();
     Replies.reply(
         observer,
         () -> {
@@ -173,13 +175,19 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
               ? ApiCall.getCurrent()
                   .startLargeReply(
                       replyBytes,
-                      () -> readBookings(LinkBookings::copy).thenApplyAsync(encode, backgroundPool))
-              : readBookings(encode);
+                      () -> readAndEncode(caller, LinkBookings::copy, encode))
+              : readBookings(caller, encode);
         });
   }
 
-  private <T> CompletableFuture<T> readBookings(Function<LinkBookings, T> query) {
-    return Replies.submit(stateThread, reply -> manager.getReader().readBookings(query, reply));
+  private <T, R> CompletableFuture<R> readAndEncode(
+      Caller caller, Function<LinkBookings, T> query, Function<T, R> encoder) {
+    return readBookings(caller, query)
+        .thenCompose(result -> manager.getReplyPool().submit(caller, () -> encoder.apply(result)));
+  }
+
+  private <T> CompletableFuture<T> readBookings(Caller caller, Function<LinkBookings, T> query) {
+    return Replies.submit(stateThread, reply -> manager.getReader().readBookings(caller, query, reply));
   }
 
   private static int[] addReverseLinks(int[] links) {

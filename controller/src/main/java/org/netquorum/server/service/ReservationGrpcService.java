@@ -1,5 +1,7 @@
 package org.netquorum.server.service;
 
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
@@ -51,7 +53,7 @@ public final class ReservationGrpcService
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
   private final UsageReader usageReader;
-  private final Executor backgroundPool;
+  
   private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
   public ReservationGrpcService(
@@ -59,14 +61,13 @@ public final class ReservationGrpcService
       ReservationManager manager,
       ReservationFeed feed,
       ReservationEncoder encoder,
-      UsageReader usageReader,
-      Executor backgroundPool) {
+      UsageReader usageReader) {
     this.usageReader = usageReader;
     this.stateThread = stateThread;
     this.manager = manager;
     this.feed = feed;
     this.encoder = encoder;
-    this.backgroundPool = backgroundPool;
+    
   }
 
   @Override
@@ -130,12 +131,13 @@ public final class ReservationGrpcService
 
   @Override
   public void getUsage(GetUsageRequest request, StreamObserver<ReservationUsage> observer) {
+ Caller caller = Callers.getCurrent();
     Replies.reply(
         observer,
         () ->
             readReservation(request.getId())
                 .thenComposeAsync(
-                    view -> usageReader.readUsage(view, request.getSessionToken()), stateThread)
+                    view -> usageReader.readUsage(caller, view, request.getSessionToken()), stateThread)
                 .thenApply(usage -> usage.setId(request.getId()).build()));
   }
 
@@ -150,6 +152,7 @@ public final class ReservationGrpcService
   @Override
   public void listReservations(
       ListReservationsRequest request, StreamObserver<ListReservationsResponse> observer) {
+ Caller caller = Callers.getCurrent();
     Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
@@ -166,8 +169,8 @@ public final class ReservationGrpcService
                               reply ->
                                   manager
                                       .getReader()
-                                      .listReservations(filter, firstSlot, pageSize, reply))
-                          .thenApplyAsync(page -> encodePage(page, grant), backgroundPool));
+                                      .listReservations(caller, filter, firstSlot, pageSize, reply))
+                          .thenCompose(page -> manager.getReplyPool().submit(caller, () -> encodePage(page, grant))));
         });
   }
 
@@ -185,7 +188,7 @@ public final class ReservationGrpcService
         () ->
             manager
                 .getSimulations()
-                .simulateFailure(scenario, grant, Context.current()::isCancelled));
+                .simulateFailure(Callers.getCurrent(), scenario, grant, Context.current()::isCancelled));
   }
 
   private static void checkPriority(boolean hasPriority, int priority) {

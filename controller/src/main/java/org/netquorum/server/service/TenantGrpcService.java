@@ -1,5 +1,7 @@
 package org.netquorum.server.service;
 
+import org.netquorum.server.api.Callers;
+import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -46,12 +48,13 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
         observer,
         () -> {
           StoredTenant tenant = parseTenant(request);
+ Caller caller = Callers.getCurrent();
           WriteFence fence = CallFences.getCurrent();
           return Replies.<InventoryUpdate>submit(
                   stateThread,
                   reply -> manager.getInventoryLoader().putTenant(tenant, fence, reply))
               .thenCompose(_ ->
-                  readTenant(tenant.getName())
+                  readTenant(caller, tenant.getName())
                       .exceptionally(TenantGrpcService::throwUnknownOutcome));
         });
   }
@@ -67,15 +70,14 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
     Replies.reply(
         observer,
         () ->
-            readTenant(
-                Arguments.parseIncludedTenant(
+            readTenant(Callers.getCurrent(), Arguments.parseIncludedTenant(
                     "name", request.getName(), ApiCall.getCurrent().getGrant())));
   }
 
   @Override
   public void listTenants(
       ListTenantsRequest request, StreamObserver<ListTenantsResponse> observer) {
-    Replies.reply(observer, () -> readState(TenantGrpcService::encodeTenants));
+    Replies.reply(observer, () -> readState(Callers.getCurrent(), TenantGrpcService::encodeTenants));
   }
 
   @Override
@@ -100,8 +102,8 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
         });
   }
 
-  private CompletableFuture<Tenant> readTenant(String name) {
-    return readState(state -> {
+  private CompletableFuture<Tenant> readTenant(Caller caller, String name) {
+    return readState(caller, state -> {
       StoredTenant stored = Arguments.resolveTenant(state.getTenants(), name);
       Tenant.Builder tenant = encodeSummary(stored, state);
       for (int index = 0; index < stored.getEndpointPortsCount(); index++) {
@@ -114,8 +116,8 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
     });
   }
 
-  private <T> CompletableFuture<T> readState(Function<ReplicaState, T> query) {
-    return Replies.submit(stateThread, reply -> manager.getReader().readState(query, reply));
+  private <T> CompletableFuture<T> readState(Caller caller, Function<ReplicaState, T> query) {
+    return Replies.submit(stateThread, reply -> manager.getReader().readState(caller, query, reply));
   }
 
   private static StoredTenant parseTenant(Tenant request) {

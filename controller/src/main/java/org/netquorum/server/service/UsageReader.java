@@ -1,5 +1,6 @@
 package org.netquorum.server.service;
 
+import org.netquorum.runtime.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.ApiException;
@@ -27,8 +28,7 @@ public record UsageReader(
     NetworkView view,
     OwnerCalls<UsageRequest, UsageSample> calls) {
   /** Call it on the state thread. */
-  CompletableFuture<ReservationUsage.Builder> readUsage(
-      ReservationView reservation, String sessionToken) {
+  CompletableFuture<ReservationUsage.Builder> readUsage(Caller caller, ReservationView reservation, String sessionToken) {
     long startNanos = stateThread.getNanos();
     ReservationRecord record = reservation.record();
     List<CompletableFuture<UsageSample>> samples =
@@ -36,7 +36,7 @@ public record UsageReader(
             .map(direction ->
                 calls.callOwner(
                     owners.getOwner(direction.demand().source()),
-                    UsageSampler.createRequest(direction)))
+                    UsageSampler.createRequest(direction, caller.account().sourceHash())))
             .toList();
     ViewRequest source =
         ViewRequest.newBuilder()

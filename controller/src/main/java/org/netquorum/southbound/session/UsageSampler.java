@@ -1,5 +1,6 @@
 package org.netquorum.southbound.session;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,15 +27,19 @@ public final class UsageSampler {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  /** Limits a switch to about 500 requests for statistics per second. */
-  private static final int MAX_RUNNING_COUNT = 64;
+  /** Limits a switch to about 750 requests for statistics per second. */
+  private static final int MAX_RUNNING_COUNT = 96;
+
+  /** A client may have this many times as many reads as slots remain free, and so 64 at most. */
+  private static final int CLIENT_FACTOR = 2;
 
   private record Reading(MeterStatistics statistics, long requestNanos) {}
 
   private final Scheduler scheduler;
   private final SwitchChannel channel;
   private final RuleTable rules;
-  private int runningCount;
+  private final Int2IntOpenHashMap runningCountsByClient = new Int2IntOpenHashMap();
+ private int runningCount;
 
   UsageSampler(Scheduler scheduler, SwitchChannel channel, RuleTable rules) {
     this.scheduler = scheduler;
@@ -43,11 +48,11 @@ public final class UsageSampler {
   }
 
   /** {@code direction} is one of {@link ReservationRecord#listDirections}. */
-  public static UsageRequest createRequest(ReservationRecord direction) {
+  public static UsageRequest createRequest(ReservationRecord direction, int clientHash) {
     FlowMatch match = RuleLayout.getIngressMatch(direction);
     return UsageRequest.newBuilder()
         .setSwitchIndex(direction.demand().source())
-        .setCreatedRevision(direction.createdRevision())
+        .setClientHash(clientHash).setCreatedRevision(direction.createdRevision())
         .addAllMatchFields(
             List.of(
                 match.inPort(),
@@ -80,17 +85,25 @@ public final class UsageSampler {
   }
 
   CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
-    if (runningCount == MAX_RUNNING_COUNT) {
+    int clientHash = request.getClientHash();
+    if (runningCountsByClient.get(clientHash) >= CLIENT_FACTOR * (MAX_RUNNING_COUNT - runningCount)) {
       return CompletableFuture.failedFuture(
           new ApiException(
               Reason.OVERLOADED,
-              MAX_RUNNING_COUNT + " usage reads of the ingress switch are running; retry later"));
+              "this client's share of the ingress switch's %d concurrent usage reads is in use; retry later".formatted(MAX_RUNNING_COUNT)));
     }
-    runningCount++;
+    addRunningCount(clientHash, 1);
     Measurement measurement = new Measurement(request);
     scheduler.schedule(TIMEOUT_NANOS, () -> measurement.fail(createUnreachableError()));
     measurement.startInterval();
-    return measurement.result.whenComplete((_, _) -> runningCount--);
+    return measurement.result.whenComplete((_, _) -> addRunningCount(clientHash, -1));
+  }
+
+  private void addRunningCount(int clientHash, int increment) {
+    runningCount += increment;
+    if (runningCountsByClient.addTo(clientHash, increment) + increment == 0) {
+      runningCountsByClient.remove(clientHash);
+    }
   }
 
   private final class Measurement {

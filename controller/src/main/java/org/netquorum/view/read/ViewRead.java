@@ -13,7 +13,7 @@ public record ViewRead<T>(
     boolean partial,
     CompletableFuture<T> result) {
   /** The limit of reads in progress at one controller. */
-  public static final int MAX_PENDING_COUNT = 1024;
+  public static final int MAX_PENDING_COUNT = 2048;
 
   /** Without {@code partial}, the age of the reply includes that of the inventory. */
   public ReplyLabel createLabel(
