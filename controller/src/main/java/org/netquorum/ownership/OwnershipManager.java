@@ -1,5 +1,6 @@
 package org.netquorum.ownership;
 
+import org.netquorum.model.StateClass;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
@@ -37,6 +38,14 @@ public final class OwnershipManager implements ConnectionListener {
   private long nextReportNanos;
   private boolean tickScheduled;
 
+  /** Counts the commands that gave switches to this controller. */
+  private long gainCount;
+
+  /** The {@code gainCount} at the start of the last successful read. */
+  private long confirmedGainCount;
+
+  private boolean isReading;
+
   public OwnershipManager(
       Scheduler scheduler,
       ReplicatedLog log,
@@ -60,7 +69,7 @@ public final class OwnershipManager implements ConnectionListener {
     scheduler.execute(() -> {
       channel.setReceiver(
           (senderId, message) -> receiveReport(senderId, ControllerReport.parseFrom(message)));
-      owners.addListener(_ -> assigner.clearProposal());
+      owners.addListener(this::onOwnersChanged);
       log.addListener(
           new ReplicatedLog.Listener() {
             @Override
@@ -94,7 +103,39 @@ public final class OwnershipManager implements ConnectionListener {
     encodedConnections = null;
   }
 
+  private void onOwnersChanged(int[] switchIndexes) {
+    assigner.clearProposal();
+    if (IntStream.of(switchIndexes).anyMatch(index -> owners.getOwner(index).controllerId() == log.getLocalId())) {
+      gainCount++;
+    }
+  }
+
+  /** A takeover starts with the same read, so it is possible once this one has succeeded. */
+  private void confirmGains() {
+    if (isReading || confirmedGainCount == gainCount) {
+      return;
+    }
+    isReading = true;
+    long readGainCount = gainCount;
+    log.read(
+        StateClass.OWNERSHIP,
+        ReplicatedLog.ALL_KEYS,
+        confirmed -> {
+          isReading = false;
+          confirmedGainCount = confirmed ? readGainCount : confirmedGainCount;
+        });
+  }
+
+  /**
+   * Without a majority, this controller can serve only the switches that it has taken over. A read
+   * that fails despite a majority would fail at every successor too.
+   */
+  private boolean canServeSwitches() {
+    return log.isReady() && (confirmedGainCount == gainCount || log.isMajorityReachable());
+  }
+
   private void onTick() {
+    confirmGains();
     sendReport();
     assigner.onTick(scheduler.getNanos());
   }
@@ -133,7 +174,7 @@ public final class OwnershipManager implements ConnectionListener {
     ControllerReport.Builder report =
         ControllerReport.newBuilder()
             .setIncarnation(log.getIncarnation())
-            .setReady(log.isReady())
+            .setReady(canServeSwitches())
             .setDraining(isDrained.getAsBoolean())
             .setConnectedSwitches(encodedConnections);
     for (Member member : log.getMembers()) {

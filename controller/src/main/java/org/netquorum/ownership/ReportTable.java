@@ -93,8 +93,17 @@ final class ReportTable {
     if (entry.report().getDraining()) {
       return State.DRAINING;
     }
+    if (!reachesMajority(entry.report(), voters)) {
+      return State.UNREADY;
+    }
     long eligibleNanos = nowNanos - eligibleSinceNanos.computeIfAbsent(id, _ -> nowNanos);
     return eligibleNanos >= STABLE_AFTER_NANOS ? State.STABLE : State.READY;
+  }
+
+  /** A takeover needs a read quorum, whereas a controller is ready if it reaches the leader. */
+  private static boolean reachesMajority(ControllerReport report, List<Member> voters) {
+    return voters.stream().filter(voter -> !report.getSuspectedIdsList().contains(voter.id())).count()
+        > voters.size() / 2;
   }
 
   /** One controller's broken connections, even the leader's, must not depose working owners. */

@@ -160,6 +160,58 @@ class OwnershipManagerTest {
   }
 
   @Test
+  void controllerThatReachesOnlyTheLeaderGetsNoSwitchesAndIsNotReady() {
+    startCluster(SMALL_SWITCH_COUNT);
+    List<Integer> ids = listFollowers().stream().map(ControllerHost::getId).toList();
+    ControllerHost isolated = deployment.getHost(ids.getFirst());
+    deployment.getNetwork().isolateControllers(ids.subList(0, 1));
+    advanceMillis(6_000);
+    assertEquals(0, countOwnedSwitches(isolated));
+
+    deployment.getNetwork().healPartitions();
+    deployment.getNetwork().partition(ids.subList(0, 1), ids.subList(1, 8));
+    batchSizes.clear();
+    advanceMillis(20_000);
+    assertEquals(0, countChanges());
+    assertFalse(isolated.getAssembly().isReady());
+
+    deployment.getNetwork().healPartitions();
+    advanceMillis(2_000);
+    connectSwitches();
+    advanceMillis(20_000);
+    assertTrue(isolated.getAssembly().isReady());
+    assertTrue(countOwnedSwitches(isolated) > 0);
+  }
+
+  @Test
+  void ownerThatLostItsMajorityBeforeTheTakeoverIsReplaced() {
+    startCluster(SMALL_SWITCH_COUNT);
+    int switchIndex =
+        listSwitches()
+            .filter(index -> !controllerIdsBySwitch.get(index).contains(getLeader().getId()))
+            .findFirst()
+            .orElseThrow();
+    List<Integer> candidateIds = controllerIdsBySwitch.get(switchIndex);
+    ControllerHost first = getOwner(switchIndex);
+    // The first owner keeps its fenced connection while another one has the switch.
+    setDraining(first, true);
+    advanceMillis(2_000);
+    ControllerHost second = getOwner(switchIndex);
+    connectSwitch(switchIndex, List.of(first.getId(), second.getId()));
+    setDraining(first, false);
+    advanceMillis(500);
+    List<Integer> otherIds =
+        listFollowers().stream().map(ControllerHost::getId).filter(id -> id != first.getId()).toList();
+    deployment.getNetwork().partition(List.of(first.getId()), otherIds);
+    connectSwitch(switchIndex, List.of(first.getId()));
+    deployment.runUntil(600, "the first owner has the switch", () -> getOwner(switchIndex).equals(first));
+
+    connectSwitch(switchIndex, candidateIds);
+    advanceMillis(8_000);
+    assertEquals(0, countOwnedSwitches(first));
+  }
+
+  @Test
   void pauseLongerThanEveryTimeoutMovesNothing() {
     startCluster(SMALL_SWITCH_COUNT);
     deployment.getHosts().forEach(host -> host.getProcess().pause());
