@@ -15,7 +15,10 @@ record ControllerStatus(Member member, State state, long incarnation, BitSet con
     FAILED,
     /** Has no fresh report. Keeps its switches and gets no others. */
     SILENT,
-    /** Is not ready, or reaches no majority. Keeps the switches of its current incarnation and gets no others. */
+    /**
+     * Is not ready, or reaches no majority. Keeps the switches of its current incarnation and gets
+     * no others.
+     */
     UNREADY,
     /**
      * Is drained or degraded, hands over its switches, and takes only those that no other member

@@ -1,6 +1,5 @@
 package org.netquorum.ownership;
 
-import org.netquorum.model.StateClass;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
@@ -11,6 +10,7 @@ import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.ControllerReport;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
@@ -105,7 +105,8 @@ public final class OwnershipManager implements ConnectionListener {
 
   private void onOwnersChanged(int[] switchIndexes) {
     assigner.clearProposal();
-    if (IntStream.of(switchIndexes).anyMatch(index -> owners.getOwner(index).controllerId() == log.getLocalId())) {
+    if (IntStream.of(switchIndexes)
+        .anyMatch(index -> owners.getOwner(index).controllerId() == log.getLocalId())) {
       gainCount++;
     }
   }

@@ -102,7 +102,9 @@ final class ReportTable {
 
   /** A takeover needs a read quorum, whereas a controller is ready if it reaches the leader. */
   private static boolean reachesMajority(ControllerReport report, List<Member> voters) {
-    return voters.stream().filter(voter -> !report.getSuspectedIdsList().contains(voter.id())).count()
+    return voters.stream()
+            .filter(voter -> !report.getSuspectedIdsList().contains(voter.id()))
+            .count()
         > voters.size() / 2;
   }
 

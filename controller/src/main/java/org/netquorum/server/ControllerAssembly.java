@@ -407,7 +407,9 @@ public final class ControllerAssembly {
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),
         new TenantGrpcService(stateThread, reservations, tokens::hasTokenOfTenant),
-        new EventGrpcService(stateThread, reservations.getReplyPool(),
+        new EventGrpcService(
+            stateThread,
+            reservations.getReplyPool(),
             reservations.getReader(),
             reservationState,
             ownershipState.getTokens(),

@@ -201,10 +201,14 @@ class OwnershipManagerTest {
     setDraining(first, false);
     advanceMillis(500);
     List<Integer> otherIds =
-        listFollowers().stream().map(ControllerHost::getId).filter(id -> id != first.getId()).toList();
+        listFollowers().stream()
+            .map(ControllerHost::getId)
+            .filter(id -> id != first.getId())
+            .toList();
     deployment.getNetwork().partition(List.of(first.getId()), otherIds);
     connectSwitch(switchIndex, List.of(first.getId()));
-    deployment.runUntil(600, "the first owner has the switch", () -> getOwner(switchIndex).equals(first));
+    deployment.runUntil(
+        600, "the first owner has the switch", () -> getOwner(switchIndex).equals(first));
 
     connectSwitch(switchIndex, candidateIds);
     advanceMillis(8_000);

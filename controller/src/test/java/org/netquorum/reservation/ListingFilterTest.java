@@ -17,6 +17,7 @@ import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.Caller;
 
 /** The switches form the line a-x-b-c, with a slower link a-b. Link n has port n + 1. */
 class ListingFilterTest {
@@ -82,7 +83,8 @@ class ListingFilterTest {
           .getLast()
           .manager
           .getReader()
-          .listReservations(new ReservationFilter(state, switchId, port), firstSlot, 2, reply);
+          .listReservations(
+              Caller.LOCAL, new ReservationFilter(state, switchId, port), firstSlot, 2, reply);
       ReservationReader.Page page = cluster.await(reply);
       assertTrue(firstSlot == 0 || !page.reservations().isEmpty());
       page.reservations().forEach(view -> ids.add(view.record().id()));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader.Page;
+import org.netquorum.runtime.Caller;
 
 class ListingMemoryTest {
   @Test
@@ -62,7 +63,7 @@ class ListingMemoryTest {
         .getFirst()
         .manager
         .getReader()
-        .listReservations(ReservationFilter.ALL, firstSlot, 100, reply);
+        .listReservations(Caller.LOCAL, ReservationFilter.ALL, firstSlot, 100, reply);
     return reply;
   }
 }

@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.runtime.Caller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -13,6 +12,7 @@ import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
+import org.netquorum.runtime.Caller;
 
 /** A read must not show a state that is applied locally, but that a later read could still miss. */
 class ReadVisibilityTest {

@@ -20,6 +20,7 @@ import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.reservation.wire.Route;
+import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.ConnectionOrder;
 
 /** A release or shrink in progress causes no definite refusal, and no reply precedes the log. */
@@ -174,7 +175,9 @@ class UnconfirmedReleaseTest {
         .manager
         .getReader()
         .readBookings(
-            bookings -> bookings.getBookedMbps(0) > bookings.getReservedMbps(0), isRetiring);
+            Caller.LOCAL,
+            bookings -> bookings.getBookedMbps(0) > bookings.getReservedMbps(0),
+            isRetiring);
     cluster.advanceMillis(TIMEOUT_MILLIS);
     assertFalse(isRetiring.isDone());
 
@@ -246,7 +249,7 @@ class UnconfirmedReleaseTest {
         .getLast()
         .manager
         .getReader()
-        .readBookings(bookings -> bookings.getBookedMbps(directedLink), reply);
+        .readBookings(Caller.LOCAL, bookings -> bookings.getBookedMbps(directedLink), reply);
     cluster.advanceMillis(20);
     return reply;
   }

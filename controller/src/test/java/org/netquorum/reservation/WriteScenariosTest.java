@@ -1,6 +1,5 @@
 package org.netquorum.reservation;
 
-import org.netquorum.runtime.Caller;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -26,6 +25,7 @@ import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.state.ReservationCounts;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.routing.PathFinders;
+import org.netquorum.runtime.Caller;
 
 class WriteScenariosTest {
   private static final WriteRequest.Endpoints A_TO_B =
@@ -205,7 +205,7 @@ class WriteScenariosTest {
     booted
         .manager
         .getReader()
-        .readBookings(bookings -> bookings.getInventory().findSwitch("b"), read);
+        .readBookings(Caller.LOCAL, bookings -> bookings.getInventory().findSwitch("b"), read);
     cluster.advanceMillis(650);
     assertFalse(read.isDone());
     cluster.advanceMillis(100);
@@ -245,7 +245,8 @@ class WriteScenariosTest {
     var write = cluster.reserve(2, "r", "a", "b", 100);
     CompletableFuture<Integer> read = new CompletableFuture<>();
     ReservationReader reader = cluster.replicas.getLast().manager.getReader();
-    reader.readBookings(Caller.LOCAL, bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
+    reader.readBookings(
+        Caller.LOCAL, bookings -> Arguments.resolveSwitch(bookings.getInventory(), "b"), read);
     cluster.advanceMillis(100);
     assertEquals(List.of(false, false), List.of(write.isDone(), read.isDone()));
 

@@ -1,11 +1,11 @@
 package org.netquorum.simulation;
 
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.GetUsageRequest;
 import org.netquorum.api.Reason;
@@ -55,7 +55,9 @@ class UsageTest extends ThreeRouteFixture {
     assertEquals(30, startRead(2, REQUEST).awaitResponse().getRateMbps(), 1e-6);
     assertEquals(
         200 - 64,
-        busyReads.stream().filter(read -> read.awaitCompletion().getReason() == Reason.OVERLOADED).count());
+        busyReads.stream()
+            .filter(read -> read.awaitCompletion().getReason() == Reason.OVERLOADED)
+            .count());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.manager;
 
-import org.netquorum.runtime.Caller;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -27,6 +26,7 @@ import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.runtime.Caller;
 
 /**
  * Tells what a failure would do to the reservations. The state thread only copies the state; one
@@ -56,7 +56,8 @@ public final class FailureSimulations {
   }
 
   /** The result covers the reservations within {@code grant}. Callable from any thread. */
-  public CompletableFuture<FailureImpact> simulateFailure(Caller caller, FailureScenario scenario, Grant grant, BooleanSupplier isCancelled) {
+  public CompletableFuture<FailureImpact> simulateFailure(
+      Caller caller, FailureScenario scenario, Grant grant, BooleanSupplier isCancelled) {
     if (scenario.getSwitch().isEmpty() == scenario.getRiskGroup().isEmpty()
         || (scenario.getPort() != 0 && scenario.getSwitch().isEmpty())) {
       throw Arguments.createError("set either switch, with an optional port, or risk_group");
@@ -66,8 +67,8 @@ public final class FailureSimulations {
           Reason.OVERLOADED, "this controller is running another simulation; retry later");
     }
     CompletableFuture<Start> start = new CompletableFuture<>();
-    stateThread.execute(
-        () -> reader.readState(caller, state -> new Start(state.copy(), stateLimit.getBudget()), start));
+    stateThread.execute(() ->
+        reader.readState(caller, state -> new Start(state.copy(), stateLimit.getBudget()), start));
     return start
         .thenApplyAsync(
             copied -> runSimulation(copied, scenario, grant, isCancelled), backgroundPool)

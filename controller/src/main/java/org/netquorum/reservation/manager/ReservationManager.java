@@ -1,10 +1,5 @@
 package org.netquorum.reservation.manager;
 
-import org.netquorum.runtime.WorkerPool;
-import org.netquorum.reservation.inventory.DrainProgress;
-import org.netquorum.api.ListDrainsResponse;
-import org.netquorum.runtime.FairExecutor;
-import org.netquorum.runtime.Caller;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,6 +49,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.Heap;
 import org.netquorum.routing.PathFinder;
 import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.FairExecutor;
 import org.netquorum.runtime.Job;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -85,7 +81,7 @@ public final class ReservationManager {
 
   private static final int READ_BATCH_SIZE = 256;
   private static final int READ_WINDOW_SIZE = 4096;
- private static final int REPLY_THREAD_COUNT = 2;
+  private static final int REPLY_THREAD_COUNT = 2;
 
   private final Scheduler scheduler;
   private final WorkScheduler<Job> searches;
@@ -98,8 +94,8 @@ public final class ReservationManager {
   private final InstallTracker installs;
   private final WriteDispatcher writes;
   private final ReservationReader reader;
- private final FairExecutor replyPool;
- private final DrainReader drains;
+  private final FairExecutor replyPool;
+  private final DrainReader drains;
   private final FailureSimulations simulations;
   private final InventoryLoader inventoryLoader;
   private final RetirementProposer retirements;

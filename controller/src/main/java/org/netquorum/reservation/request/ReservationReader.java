@@ -1,9 +1,5 @@
 package org.netquorum.reservation.request;
 
-import java.util.stream.Stream;
-import org.netquorum.model.DemandOptions;
-import org.netquorum.runtime.FairExecutor;
-import org.netquorum.runtime.Caller;
 import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.Grant;
 import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
@@ -24,10 +22,13 @@ import org.netquorum.reservation.ReservationView;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.Caller;
+import org.netquorum.runtime.FairExecutor;
 
 /**
  * Linearizable reads of the reservation class. A reply is held until the state that it shows is
- * visible. The reads whose cost grows with the state share the state thread through a {@link FairExecutor}.
+ * visible. The reads whose cost grows with the state share the state thread through a {@link
+ * FairExecutor}.
  */
 public final class ReservationReader {
   /** A page of reservations; {@code nextSlot} is 0 on the last page. */
@@ -42,15 +43,16 @@ public final class ReservationReader {
   /** The approximate JSON size of a hop without its switch id. */
   private static final int HOP_BYTES = 48;
 
- /** The approximate size of an excluded name as an object, without its characters. */
- private static final int EXCLUSION_BYTES = 48;
+  /** The approximate size of an excluded name as an object, without its characters. */
+  private static final int EXCLUSION_BYTES = 48;
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
- private final FairExecutor queries;
+  private final FairExecutor queries;
 
-  public ReservationReader(ReservationLog log, ReservationStateMachine state, FairExecutor queries) {
- this.queries = queries;
+  public ReservationReader(
+      ReservationLog log, ReservationStateMachine state, FairExecutor queries) {
+    this.queries = queries;
     this.log = log;
     this.state = state;
   }
@@ -99,8 +101,16 @@ public final class ReservationReader {
    * Lists in slot order, so a reservation that passes {@code filter} throughout a listing is on
    * exactly one page.
    */
-  public void listReservations(Caller caller, ReservationFilter filter, int firstSlot, int pageSize, CompletableFuture<Page> reply) {
-    runQuery(caller, reply, requireClosedNotices(
+  public void listReservations(
+      Caller caller,
+      ReservationFilter filter,
+      int firstSlot,
+      int pageSize,
+      CompletableFuture<Page> reply) {
+    runQuery(
+        caller,
+        reply,
+        requireClosedNotices(
             reply, () -> sendResult(() -> capturePage(filter, firstSlot, pageSize), reply)));
   }
 
@@ -134,7 +144,7 @@ public final class ReservationReader {
             + MAX_JSON_CHARACTER_BYTES * record.demand().options().description().length()
             + getIdBytes(record.demand().source())
             + 2 * getIdBytes(record.demand().destination())
- + estimateExclusionBytes(record.demand().options().exclusions());
+            + estimateExclusionBytes(record.demand().options().exclusions());
     for (Leg leg : record.legs()) {
       PathVersion path = leg.role().isReverse() ? null : leg.getCurrentPath();
       if (path != null) {
@@ -165,12 +175,14 @@ public final class ReservationReader {
    * Replies with the result of {@code query}, which runs on the state thread and may throw a {@link
    * ApiException}.
    */
-  public <T> void readBookings(Caller caller, Function<LinkBookings, T> query, CompletableFuture<T> reply) {
+  public <T> void readBookings(
+      Caller caller, Function<LinkBookings, T> query, CompletableFuture<T> reply) {
     readState(caller, replica -> query.apply(replica.getBookings()), reply);
   }
 
   /** Like {@link #readBookings}. */
-  public <T> void readState(Caller caller, Function<ReplicaState, T> query, CompletableFuture<T> reply) {
+  public <T> void readState(
+      Caller caller, Function<ReplicaState, T> query, CompletableFuture<T> reply) {
     runQuery(caller, reply, () -> sendResult(() -> query.apply(state.getState()), reply));
   }
 

@@ -1,7 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.server.api.Callers;
-import org.netquorum.runtime.Caller;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,8 +12,10 @@ import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
+import org.netquorum.server.api.Callers;
 
 /** Streams a backup of the running cluster without delaying the log. */
 public final class BackupExporter {
@@ -45,13 +45,14 @@ public final class BackupExporter {
 
   void exportBackup(ServerCallStreamObserver<BackupChunk> stream) {
     Caller caller = Callers.getCurrent();
- BackupChunkStream chunks = new BackupChunkStream(stream, stateThread::getNanos);
+    BackupChunkStream chunks = new BackupChunkStream(stream, stateThread::getNanos);
     ApiCall.getCurrent()
         .startLargeReply(
             CAPTURE_BYTES,
             () ->
                 Replies.<Backup>submit(
-                        stateThread, reply -> reader.readBookings(caller, _ -> captureBackup(reply), reply))
+                        stateThread,
+                        reply -> reader.readBookings(caller, _ -> captureBackup(reply), reply))
                     .thenAcceptAsync(
                         backup -> sendBackup(backup, chunks), Thread::startVirtualThread))
         .whenComplete((_, failure) -> {

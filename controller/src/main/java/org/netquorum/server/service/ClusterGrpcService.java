@@ -1,8 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.runtime.FairExecutor;
-import org.netquorum.server.api.Callers;
-import org.netquorum.runtime.Caller;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -25,17 +22,20 @@ import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.model.Grant;
 import org.netquorum.model.Member;
 import org.netquorum.reservation.Arguments;
+import org.netquorum.runtime.Caller;
+import org.netquorum.runtime.FairExecutor;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WriteFence;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
+import org.netquorum.server.api.Callers;
 import org.netquorum.server.status.StatusReporter;
 
 /** The API of the cluster's status and lifecycle. */
 public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceImplBase {
   private final Scheduler stateThread;
   private final FairExecutor scans;
- private final FairExecutor statusQueries;
+  private final FairExecutor statusQueries;
   private final StatusReporter status;
   private final Lifecycle lifecycle;
   private final BackupExporter backups;
@@ -58,12 +58,15 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
 
   @Override
   public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
- Caller caller = Callers.getCurrent();
+    Caller caller = Callers.getCurrent();
     Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
         () ->
-            scans.submit(caller, status::summarizeView).thenCompose(summary -> statusQueries.submit(caller, () -> status.getStatus(summary, grant)))
+            scans
+                .submit(caller, status::summarizeView)
+                .thenCompose(
+                    summary -> statusQueries.submit(caller, () -> status.getStatus(summary, grant)))
                 .thenApply(full -> grant.canReadNetwork() ? full : extractReadiness(full)));
   }
 

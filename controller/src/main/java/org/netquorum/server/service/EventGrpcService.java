@@ -1,8 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.runtime.FairExecutor;
-import org.netquorum.server.api.Callers;
-import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -25,7 +22,10 @@ import org.netquorum.reservation.event.EventFilter;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.Tenants;
+import org.netquorum.runtime.Caller;
+import org.netquorum.runtime.FairExecutor;
 import org.netquorum.server.api.ApiCall;
+import org.netquorum.server.api.Callers;
 import org.netquorum.token.TokenStateMachine;
 import org.netquorum.token.TokenTable;
 
@@ -140,7 +140,7 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
       Supplier<CompletableFuture<?>> precondition,
       @Nullable String id,
       Function<Capture, EventPage> encoder) {
- Caller caller = Callers.getCurrent();
+    Caller caller = Callers.getCurrent();
     return ApiCall.getCurrent()
         .startLargeReply(
             Math.min(4L * MAX_PAGE_BYTES, (long) TYPICAL_JSON_EVENT_BYTES * paging.pageSize()),
@@ -151,7 +151,10 @@ public final class EventGrpcService extends EventServiceGrpc.EventServiceImplBas
                         Replies.<Capture>submit(
                             stateThread,
                             reply -> reader.readBookings(caller, _ -> captureState(id), reply)))
-                    .thenCompose(capture -> replyPool.submit(caller, () -> encoder.apply(capture)).whenComplete((_, _) -> capture.events().close())));
+                    .thenCompose(capture ->
+                        replyPool
+                            .submit(caller, () -> encoder.apply(capture))
+                            .whenComplete((_, _) -> capture.events().close())));
   }
 
   private Capture captureState(@Nullable String id) {

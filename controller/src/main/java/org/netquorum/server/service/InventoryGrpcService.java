@@ -1,7 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.server.api.Callers;
-import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -34,10 +32,12 @@ import org.netquorum.reservation.inventory.ApiAttributes;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WriteFence;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
+import org.netquorum.server.api.Callers;
 import org.netquorum.southbound.discovery.LinkDiscovery;
 
 /** The API of the inventory and its bookings. Large replies are built off the state thread. */
@@ -102,7 +102,9 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void listDrains(ListDrainsRequest request, StreamObserver<ListDrainsResponse> observer) {
-    Replies.reply(observer, () -> drains.reader().listDrains(Callers.getCurrent(), ApiCall.getCurrent().getGrant()));
+    Replies.reply(
+        observer,
+        () -> drains.reader().listDrains(Callers.getCurrent(), ApiCall.getCurrent().getGrant()));
   }
 
   private void changeInventory(
@@ -120,7 +122,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   public void getInventory(GetInventoryRequest request, StreamObserver<Topology> observer) {
     Inventory inventory = manager.getReader().getLocalInventory();
     Caller caller = Callers.getCurrent();
- int elementCount = inventory.getPresentSwitchCount() + inventory.getPresentLinkCount();
+    int elementCount = inventory.getPresentSwitchCount() + inventory.getPresentLinkCount();
     Replies.reply(
         observer,
         () ->
@@ -128,13 +130,16 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
                 .startLargeReply(
                     ELEMENT_BYTES * elementCount,
                     () ->
-                        readAndEncode(caller, LinkBookings::getInventory, InventoryGrpcService::encodeInventory)));
+                        readAndEncode(
+                            caller,
+                            LinkBookings::getInventory,
+                            InventoryGrpcService::encodeInventory)));
   }
 
   @Override
   public void discoverLinks(
       DiscoverLinksRequest request, StreamObserver<DiscoveredLinks> observer) {
- Caller caller = Callers.getCurrent();
+    Caller caller = Callers.getCurrent();
     Replies.reply(
         observer,
         () ->
@@ -146,7 +151,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
 
   @Override
   public void listLinks(ListLinksRequest request, StreamObserver<ListLinksResponse> observer) {
- Caller caller = Callers.getCurrent();
+    Caller caller = Callers.getCurrent();
     Replies.reply(
         observer,
         () -> {
@@ -174,8 +179,7 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
           return request.getSwitch().isEmpty()
               ? ApiCall.getCurrent()
                   .startLargeReply(
-                      replyBytes,
-                      () -> readAndEncode(caller, LinkBookings::copy, encode))
+                      replyBytes, () -> readAndEncode(caller, LinkBookings::copy, encode))
               : readBookings(caller, encode);
         });
   }
@@ -187,7 +191,8 @@ public final class InventoryGrpcService extends InventoryServiceGrpc.InventorySe
   }
 
   private <T> CompletableFuture<T> readBookings(Caller caller, Function<LinkBookings, T> query) {
-    return Replies.submit(stateThread, reply -> manager.getReader().readBookings(caller, query, reply));
+    return Replies.submit(
+        stateThread, reply -> manager.getReader().readBookings(caller, query, reply));
   }
 
   private static int[] addReverseLinks(int[] links) {

@@ -1,7 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.server.api.Callers;
-import org.netquorum.runtime.Caller;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.Map;
@@ -35,10 +33,12 @@ import org.netquorum.reservation.request.ReservationFilter;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.request.WriteStart;
+import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.ThreadHandoff;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
+import org.netquorum.server.api.Callers;
 import org.netquorum.server.api.EncodedPage;
 import org.netquorum.server.watch.ReservationFeed;
 
@@ -53,7 +53,7 @@ public final class ReservationGrpcService
   private final ReservationFeed feed;
   private final ReservationEncoder encoder;
   private final UsageReader usageReader;
-  
+
   private final Map<Executor, ThreadHandoff> handoffsByEventLoop = new ConcurrentHashMap<>();
 
   public ReservationGrpcService(
@@ -67,7 +67,6 @@ public final class ReservationGrpcService
     this.manager = manager;
     this.feed = feed;
     this.encoder = encoder;
-    
   }
 
   @Override
@@ -131,13 +130,14 @@ public final class ReservationGrpcService
 
   @Override
   public void getUsage(GetUsageRequest request, StreamObserver<ReservationUsage> observer) {
- Caller caller = Callers.getCurrent();
+    Caller caller = Callers.getCurrent();
     Replies.reply(
         observer,
         () ->
             readReservation(request.getId())
                 .thenComposeAsync(
-                    view -> usageReader.readUsage(caller, view, request.getSessionToken()), stateThread)
+                    view -> usageReader.readUsage(caller, view, request.getSessionToken()),
+                    stateThread)
                 .thenApply(usage -> usage.setId(request.getId()).build()));
   }
 
@@ -152,7 +152,7 @@ public final class ReservationGrpcService
   @Override
   public void listReservations(
       ListReservationsRequest request, StreamObserver<ListReservationsResponse> observer) {
- Caller caller = Callers.getCurrent();
+    Caller caller = Callers.getCurrent();
     Grant grant = ApiCall.getCurrent().getGrant();
     Replies.reply(
         observer,
@@ -170,7 +170,10 @@ public final class ReservationGrpcService
                                   manager
                                       .getReader()
                                       .listReservations(caller, filter, firstSlot, pageSize, reply))
-                          .thenCompose(page -> manager.getReplyPool().submit(caller, () -> encodePage(page, grant))));
+                          .thenCompose(page ->
+                              manager
+                                  .getReplyPool()
+                                  .submit(caller, () -> encodePage(page, grant))));
         });
   }
 
@@ -188,7 +191,8 @@ public final class ReservationGrpcService
         () ->
             manager
                 .getSimulations()
-                .simulateFailure(Callers.getCurrent(), scenario, grant, Context.current()::isCancelled));
+                .simulateFailure(
+                    Callers.getCurrent(), scenario, grant, Context.current()::isCancelled));
   }
 
   private static void checkPriority(boolean hasPriority, int priority) {

@@ -1,7 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.server.api.Callers;
-import org.netquorum.runtime.Caller;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -24,9 +22,11 @@ import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.manager.ReservationManager;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.StoredTenant;
+import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.WriteFence;
 import org.netquorum.server.api.ApiCall;
 import org.netquorum.server.api.CallFences;
+import org.netquorum.server.api.Callers;
 
 /** The API of tenants. */
 public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImplBase {
@@ -48,7 +48,7 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
         observer,
         () -> {
           StoredTenant tenant = parseTenant(request);
- Caller caller = Callers.getCurrent();
+          Caller caller = Callers.getCurrent();
           WriteFence fence = CallFences.getCurrent();
           return Replies.<InventoryUpdate>submit(
                   stateThread,
@@ -70,14 +70,17 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
     Replies.reply(
         observer,
         () ->
-            readTenant(Callers.getCurrent(), Arguments.parseIncludedTenant(
+            readTenant(
+                Callers.getCurrent(),
+                Arguments.parseIncludedTenant(
                     "name", request.getName(), ApiCall.getCurrent().getGrant())));
   }
 
   @Override
   public void listTenants(
       ListTenantsRequest request, StreamObserver<ListTenantsResponse> observer) {
-    Replies.reply(observer, () -> readState(Callers.getCurrent(), TenantGrpcService::encodeTenants));
+    Replies.reply(
+        observer, () -> readState(Callers.getCurrent(), TenantGrpcService::encodeTenants));
   }
 
   @Override
@@ -103,21 +106,24 @@ public final class TenantGrpcService extends TenantServiceGrpc.TenantServiceImpl
   }
 
   private CompletableFuture<Tenant> readTenant(Caller caller, String name) {
-    return readState(caller, state -> {
-      StoredTenant stored = Arguments.resolveTenant(state.getTenants(), name);
-      Tenant.Builder tenant = encodeSummary(stored, state);
-      for (int index = 0; index < stored.getEndpointPortsCount(); index++) {
-        tenant
-            .addEndpointsBuilder()
-            .setSwitch(stored.getEndpointSwitches(index))
-            .setPort(stored.getEndpointPorts(index));
-      }
-      return tenant.build();
-    });
+    return readState(
+        caller,
+        state -> {
+          StoredTenant stored = Arguments.resolveTenant(state.getTenants(), name);
+          Tenant.Builder tenant = encodeSummary(stored, state);
+          for (int index = 0; index < stored.getEndpointPortsCount(); index++) {
+            tenant
+                .addEndpointsBuilder()
+                .setSwitch(stored.getEndpointSwitches(index))
+                .setPort(stored.getEndpointPorts(index));
+          }
+          return tenant.build();
+        });
   }
 
   private <T> CompletableFuture<T> readState(Caller caller, Function<ReplicaState, T> query) {
-    return Replies.submit(stateThread, reply -> manager.getReader().readState(caller, query, reply));
+    return Replies.submit(
+        stateThread, reply -> manager.getReader().readState(caller, query, reply));
   }
 
   private static StoredTenant parseTenant(Tenant request) {

@@ -1,6 +1,5 @@
 package org.netquorum.server.service;
 
-import org.netquorum.runtime.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.ApiException;
@@ -10,6 +9,7 @@ import org.netquorum.api.ViewRequest;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.ReservationView;
+import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.OwnerCalls;
 import org.netquorum.southbound.session.UsageSampler;
@@ -28,7 +28,8 @@ public record UsageReader(
     NetworkView view,
     OwnerCalls<UsageRequest, UsageSample> calls) {
   /** Call it on the state thread. */
-  CompletableFuture<ReservationUsage.Builder> readUsage(Caller caller, ReservationView reservation, String sessionToken) {
+  CompletableFuture<ReservationUsage.Builder> readUsage(
+      Caller caller, ReservationView reservation, String sessionToken) {
     long startNanos = stateThread.getNanos();
     ReservationRecord record = reservation.record();
     List<CompletableFuture<UsageSample>> samples =

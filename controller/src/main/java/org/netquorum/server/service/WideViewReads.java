@@ -1,19 +1,22 @@
 package org.netquorum.server.service;
 
-import org.netquorum.api.Reason;
-import org.netquorum.api.ApiException;
-import org.netquorum.view.read.ViewRead;
-import org.netquorum.runtime.ClientId;
-import org.netquorum.runtime.ClientQuota;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.Reason;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.runtime.ClientId;
+import org.netquorum.runtime.ClientQuota;
 import org.netquorum.server.api.ApiCall;
+import org.netquorum.view.read.ViewRead;
 
-/** Divides the permits of view reads among clients, and runs the reads of a region or of the whole network as large replies. Thread-safe. */
+/**
+ * Divides the permits of view reads among clients, and runs the reads of a region or of the whole
+ * network as large replies. Thread-safe.
+ */
 final class WideViewReads {
   /** The approximate JSON size of one directed link. */
   private static final long LINK_BYTES = 128;
@@ -28,7 +31,7 @@ final class WideViewReads {
   private record LinkCounts(Inventory inventory, Multiset<String> regions) {}
 
   private final Supplier<Inventory> inventories;
- private final ClientQuota permits = new ClientQuota(/* connectionFactor= */ 2);
+  private final ClientQuota permits = new ClientQuota(/* connectionFactor= */ 2);
   private volatile LinkCounts linkCounts = countLinks(Inventory.EMPTY);
 
   WideViewReads(Supplier<Inventory> inventories) {
@@ -37,7 +40,8 @@ final class WideViewReads {
 
   <T> CompletableFuture<T> startRead(ViewRequest request, Supplier<CompletableFuture<T>> read) {
     ClientId client = ApiCall.getCurrent().getClient();
- if (!request.getSwitch().isEmpty()) { return readWithPermit(client, read);
+    if (!request.getSwitch().isEmpty()) {
+      return readWithPermit(client, read);
     }
     LinkCounts counts = linkCounts;
     if (!counts.inventory().sharesGraph(inventories.get())) {
@@ -51,14 +55,17 @@ final class WideViewReads {
     if (request.getPageSize() > 0) {
       linkCount = Math.min(linkCount, PAGE_LINKS_PER_SWITCH * request.getPageSize());
     }
-    return ApiCall.getCurrent().startLargeReply(LINK_BYTES * linkCount, () -> readWithPermit(client, read));
+    return ApiCall.getCurrent()
+        .startLargeReply(LINK_BYTES * linkCount, () -> readWithPermit(client, read));
   }
 
-  private <T> CompletableFuture<T> readWithPermit(ClientId client, Supplier<CompletableFuture<T>> read) {
+  private <T> CompletableFuture<T> readWithPermit(
+      ClientId client, Supplier<CompletableFuture<T>> read) {
     if (!permits.tryAcquire(client, 1, SHARED_PERMIT_COUNT)) {
       throw new ApiException(
           Reason.OVERLOADED,
-          "this client's share of the controller's %d concurrent view reads is in use".formatted(SHARED_PERMIT_COUNT));
+          "this client's share of the controller's %d concurrent view reads is in use"
+              .formatted(SHARED_PERMIT_COUNT));
     }
     return CompletableFuture.completedFuture(read)
         .thenCompose(Supplier::get)

@@ -28,7 +28,10 @@ public final class QuorumProblems {
 
   /** The policy soon lowers an adaptive write quorum, but only an operator lowers a pinned one. */
   boolean isReady() {
-    if (!log.isReady() || !log.isMajorityReachable() || !areTokensCurrent.getAsBoolean() || isMajorityStalled()) {
+    if (!log.isReady()
+        || !log.isMajorityReachable()
+        || !areTokensCurrent.getAsBoolean()
+        || isMajorityStalled()) {
       return false;
     }
     LogAdministration.QuorumSetting quorum =

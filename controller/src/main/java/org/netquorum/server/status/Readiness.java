@@ -60,7 +60,10 @@ public final class Readiness {
       String localCause =
           log.isAdmissionStalled() ? "the admission thread" : "the local disk, network or CPU";
       String stallCause = log.isReady() ? "the pinned write quorum" : localCause;
-      String problem = log.getLeaderId() == 0 || !log.isMajorityReachable() ? "not ready" : "stalled by " + stallCause;
+      String problem =
+          log.getLeaderId() == 0 || !log.isMajorityReachable()
+              ? "not ready"
+              : "stalled by " + stallCause;
       LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());
     }
   }

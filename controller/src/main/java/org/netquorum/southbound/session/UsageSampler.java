@@ -39,7 +39,7 @@ public final class UsageSampler {
   private final SwitchChannel channel;
   private final RuleTable rules;
   private final Int2IntOpenHashMap runningCountsByClient = new Int2IntOpenHashMap();
- private int runningCount;
+  private int runningCount;
 
   UsageSampler(Scheduler scheduler, SwitchChannel channel, RuleTable rules) {
     this.scheduler = scheduler;
@@ -52,7 +52,8 @@ public final class UsageSampler {
     FlowMatch match = RuleLayout.getIngressMatch(direction);
     return UsageRequest.newBuilder()
         .setSwitchIndex(direction.demand().source())
-        .setClientHash(clientHash).setCreatedRevision(direction.createdRevision())
+        .setClientHash(clientHash)
+        .setCreatedRevision(direction.createdRevision())
         .addAllMatchFields(
             List.of(
                 match.inPort(),
@@ -86,11 +87,13 @@ public final class UsageSampler {
 
   CompletableFuture<UsageSample> measureUsage(UsageRequest request) {
     int clientHash = request.getClientHash();
-    if (runningCountsByClient.get(clientHash) >= CLIENT_FACTOR * (MAX_RUNNING_COUNT - runningCount)) {
+    if (runningCountsByClient.get(clientHash)
+        >= CLIENT_FACTOR * (MAX_RUNNING_COUNT - runningCount)) {
       return CompletableFuture.failedFuture(
           new ApiException(
               Reason.OVERLOADED,
-              "this client's share of the ingress switch's %d concurrent usage reads is in use; retry later".formatted(MAX_RUNNING_COUNT)));
+              "this client's share of the ingress switch's %d concurrent usage reads is in use; retry later"
+                  .formatted(MAX_RUNNING_COUNT)));
     }
     addRunningCount(clientHash, 1);
     Measurement measurement = new Measurement(request);
