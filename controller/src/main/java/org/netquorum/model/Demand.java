@@ -1,5 +1,6 @@
 package org.netquorum.model;
 
+import java.util.function.IntBinaryOperator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -49,12 +50,17 @@ public record Demand(
    * packets of all its paths.
    */
   public int findAccessPortOnLink(Inventory inventory) {
+    return findLinkAtAccessPort(inventory::findLink);
+  }
+
+  /** Like {@link #findAccessPortOnLink}; {@code findLink} maps a switch and a port to a link or -1. */
+  public int findLinkAtAccessPort(IntBinaryOperator findLink) {
     if (match == null) {
       return -1;
     }
-    int link = inventory.findLink(destination, match.egressPort());
+    int link = findLink.applyAsInt(destination, match.egressPort());
     return link < 0 && (isEthernet() || options.bidirectional())
-        ? inventory.findLink(source, match.inPort())
+        ? findLink.applyAsInt(source, match.inPort())
         : link;
   }
 

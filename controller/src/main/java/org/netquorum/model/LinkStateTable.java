@@ -32,8 +32,8 @@ public interface LinkStateTable {
     return false;
   }
 
-  /** Returns whether, by its last report, the link's source has not confirmed its probe rules. */
-  default boolean lacksProbeRules(int directedLink) {
+  /** Returns whether the link's source lacks its probe rules, but its target has verified it. */
+  default boolean isVerifiedOneWay(int directedLink) {
     return false;
   }
 

@@ -88,6 +88,11 @@ public interface ReservationTable {
     return false;
   }
 
+  /** Returns whether a path, also a retired one, may cross the link. Any thread. */
+  default boolean isLinkBooked(int directedLink) {
+    return true;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

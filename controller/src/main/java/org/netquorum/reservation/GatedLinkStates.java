@@ -50,8 +50,8 @@ public record GatedLinkStates(
   }
 
   @Override
-  public boolean lacksProbeRules(int directedLink) {
-    return view.lacksProbeRules(directedLink);
+  public boolean isVerifiedOneWay(int directedLink) {
+    return view.isVerifiedOneWay(directedLink);
   }
 
   @Override

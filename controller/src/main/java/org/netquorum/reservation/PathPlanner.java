@@ -194,7 +194,7 @@ public final class PathPlanner {
 
   /**
    * Returns candidates like those of {@link #planPath} for a record that has no working path. If no
-   * path is fresh, they may cross links whose last report is late, or that cannot be probed: such a
+   * path is fresh, they may cross links whose last report is late, or that only one end can verify: such a
    * path can at worst be broken too. A working standby path needs no search.
    */
   public RestorationSearch planRestoration(
@@ -224,7 +224,7 @@ public final class PathPlanner {
   }
 
   /**
-   * Returns the reported state, or {@code DAMPED} for a link with a carrier that no probe can
+   * Returns the reported state, or {@code DAMPED} for a link that only one end can
    * verify. The entries that its probe rules need may be those of the records that wait for it.
    */
   private LinkState getFallbackState(Inventory inventory, int link) {
@@ -236,7 +236,7 @@ public final class PathPlanner {
   }
 
   private boolean refusesProbeRules(Inventory inventory, int directedLink) {
-    return linkStates.lacksProbeRules(directedLink)
+    return linkStates.isVerifiedOneWay(directedLink)
         && switchStates
             .getConditions(inventory.getSource(directedLink))
             .containsKey(SwitchCondition.REFUSED_RULE);

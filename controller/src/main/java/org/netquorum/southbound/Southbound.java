@@ -115,6 +115,8 @@ public final class Southbound {
                     () -> installListener.onIngressConfirmed(slot, role, revision)),
             reservations::getLearnedLimit,
             reservations::isOverbooked,
+            reservations::isLinkBooked,
+            linkProbes,
             (switchIndex, kind, limit) ->
                 toStateThread.execute(
                     () -> tableLimitListener.onTableLimitLearned(switchIndex, kind, limit)),

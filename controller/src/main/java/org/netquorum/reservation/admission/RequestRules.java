@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.reservation.state.RemovedLinkPorts;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -320,6 +321,9 @@ final class RequestRules {
       return egressHolder.phase() == ReservationRecord.Phase.RELEASED
           ? Outcome.EGRESS_UNCONFIRMED
           : Outcome.EGRESS_IN_USE;
+    }
+    if (RemovedLinkPorts.findUsedLink(state, demand) >= 0) {
+      return Outcome.EGRESS_UNCONFIRMED;
     }
     for (Demand direction : demand.listDirections()) {
       if (demand.options().allowOverlap()

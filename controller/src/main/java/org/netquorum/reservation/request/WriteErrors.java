@@ -1,5 +1,6 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.reservation.state.RemovedLinkPorts;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,7 @@ final class WriteErrors {
               Reason.MATCH_CONFLICT,
               "%s would deliver to the same port and VLAN as %s, and one with payload ETHERNET shares them with no other"
                   .formatted(id, describeEgressHolder(request, state)));
-      case EGRESS_UNCONFIRMED ->
-          createOverloadError(
-              "%s is released, but may deliver to a port of %s until its other end has confirmed that, lost its links or been removed"
-                  .formatted(describeEgressHolder(request, state), id));
+      case EGRESS_UNCONFIRMED -> createOverloadError(describeUnconfirmedEgress(id, request, state));
       case PRIORITY_DENIED ->
           new ApiException(
               Reason.PERMISSION_DENIED,
@@ -201,6 +199,21 @@ final class WriteErrors {
 
   private static String formatRequestId(WriteRequest request) {
     return Long.toUnsignedString(request.requestId());
+  }
+
+  private static String describeUnconfirmedEgress(
+      String id, WriteRequest request, ReservationStateMachine state) {
+    Demand demand = request.findDemand(state.getState());
+    int link = demand == null ? -1 : RemovedLinkPorts.findUsedLink(state.getState(), demand);
+    Inventory inventory = state.getInventory();
+    return link < 0
+        ? "%s is released, but may deliver to a port of %s until its other end has confirmed that, lost its links or been removed"
+            .formatted(describeEgressHolder(request, state), id)
+        : "port %s of switch \"%s\", an access port of %s, belongs to a removed link that carries paths until their sources have confirmed that they left it"
+            .formatted(
+                Integer.toUnsignedString(inventory.getSourcePort(link)),
+                inventory.getSwitch(inventory.getSource(link)).id(),
+                id);
   }
 
   private static String describeEgressHolder(WriteRequest request, ReservationStateMachine state) {

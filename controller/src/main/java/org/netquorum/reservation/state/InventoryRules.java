@@ -75,7 +75,7 @@ final class InventoryRules {
         linkedSwitches.set(inventory.getSource(link));
         for (int previous : findPredecessors(link)) {
           // The rules of both links would match on the same port.
-          if (bookings.getBookedMbps(previous) + bookings.getBookedMbps(previous ^ 1) > 0) {
+          if (RemovedLinkPorts.isBooked(bookings, previous)) {
             return new InventoryRefusal.PortInUse(previous);
           }
         }

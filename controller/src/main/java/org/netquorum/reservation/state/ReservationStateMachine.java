@@ -74,6 +74,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public boolean isLinkBooked(int directedLink) {
+    return getBookings().getBookedMbps(directedLink) > 0;
+  }
+
+  @Override
   public boolean isOverbooked(int switchIndex) {
     return getBookings()
             .getTables()

@@ -15,6 +15,11 @@ public final class GateRules {
     return Pipeline.createOwnRule(getKey(inPort), revision, List.of());
   }
 
+  /** Creates the rule that replaces the segment entry of a port, and drops every label stack. */
+  public static FlowRule createStackDropRule(int inPort) {
+    return Pipeline.createOwnRule(TransitRules.getSegmentEntryKey(inPort), 0, List.of());
+  }
+
   public static boolean isGateKey(FlowKey key) {
     return key.priority() == Pipeline.GATE_PRIORITY
         && key.match().inPort() != 0

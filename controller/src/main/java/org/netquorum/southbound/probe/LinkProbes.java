@@ -52,6 +52,17 @@ public final class LinkProbes {
         : observer.getReportedProbeResult(directedLink);
   }
 
+  /**
+   * Returns the state of the source of the link, which is {@code VERIFIED} as soon as the right peer
+   * has answered. The reported state follows once the port accepts the peer's labels.
+   */
+  public ProbeResult.State getPeerState(int directedLink) {
+    PortProber prober = findProber(directedLink);
+    return prober != null && prober.isPeerVerified()
+        ? ProbeResult.State.VERIFIED
+        : getResult(directedLink).state();
+  }
+
   private void onProbeFailure(int directedLink) {
     PortProber farEnd = findProber(directedLink ^ 1);
     if (farEnd != null) {

@@ -13,6 +13,9 @@ import org.netquorum.southbound.probe.ProbeScheduler.Priority;
  * Probes one end of a link, in rounds. A round sends short probes until one returns, and then
  * full-size ones. The first probe of a link that is known to carry that size serves both purposes.
  * A carrier loss ends the round, so an earlier probe never verifies a new cable.
+ *
+ * <p>A switch that refuses its probe rules can neither return nor receive a probe. It sends
+ * <em>announcements</em> instead, which verify the other end only.
  */
 final class PortProber extends ProbeScheduler.Task {
   private static final long MILLISECOND_NANOS = 1_000_000;
@@ -36,6 +39,12 @@ final class PortProber extends ProbeScheduler.Task {
   /** A port is flapping if it loses its carrier twice within this time. */
   private static final long FLAP_INTERVAL_NANOS = 4000 * MILLISECOND_NANOS;
 
+  /** The nonce of an announcement, which no round has. */
+  private static final long ANNOUNCEMENT_NONCE = 0;
+
+  private static final int UNPREPARED_POLL_MILLIS = 500;
+  private static final long ANNOUNCEMENT_TIMEOUT_NANOS = 10_000 * MILLISECOND_NANOS;
+
   private enum Stage {
     /** No probe is outstanding; the next step starts a round. */
     IDLE,
@@ -45,6 +54,7 @@ final class PortProber extends ProbeScheduler.Task {
 
   private final LinkProbes probes;
   private final SwitchProber parent;
+  private final SwitchProber.Connection connection;
   private final int link;
   private final int port;
   private final PortStamp expectedStamp;
@@ -55,6 +65,11 @@ final class PortProber extends ProbeScheduler.Task {
 
   private boolean areRulesConfirmed;
   private boolean hasCarrier;
+
+  /** Whether the right peer has answered, although the port may not accept its labels yet. */
+  private boolean isPeerVerified;
+
+  private long announcementDeadlineNanos = Long.MAX_VALUE;
   private boolean isUnverifiedSinceCarrierLoss;
   private long flapDeadlineNanos = Long.MIN_VALUE;
   private Priority priority = Priority.URGENT;
@@ -76,6 +91,7 @@ final class PortProber extends ProbeScheduler.Task {
   PortProber(LinkProbes probes, SwitchProber parent, Inventory inventory, int link) {
     this.probes = probes;
     this.parent = parent;
+    connection = parent.getConnection();
     this.link = link;
     port = inventory.getSourcePort(link);
     expectedStamp = PortStamp.ofSource(inventory, link ^ 1);
@@ -89,6 +105,10 @@ final class PortProber extends ProbeScheduler.Task {
 
   ProbeResult getResult() {
     return result;
+  }
+
+  boolean isPeerVerified() {
+    return isPeerVerified;
   }
 
   /** Returns null unless a probe of this prober has shown that the link is miscabled. */
@@ -126,11 +146,18 @@ final class PortProber extends ProbeScheduler.Task {
       return;
     }
     areRulesConfirmed = true;
-    if (result.state() == State.UNPREPARED) {
-      setState(State.PENDING, null);
-    }
+    tryPrepare();
     if (result.state() != State.VERIFIED || (stage == Stage.VERIFYING && attemptCount > 1)) {
       restartRound();
+    }
+  }
+
+  /** The far end probes only a prepared port, so it never verifies a source of freed paths. */
+  private void tryPrepare() {
+    if (result.state() == State.UNPREPARED
+        && areRulesConfirmed
+        && !connection.mayOutputUnbooked(link)) {
+      setState(State.PENDING, null);
     }
   }
 
@@ -148,7 +175,9 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void restartRound() {
-    if (hasCarrier && result.state() != State.UNPREPARED) {
+    if (hasCarrier && result.state() == State.UNPREPARED) {
+      scheduleStep(Priority.BACKGROUND, UNPREPARED_POLL_MILLIS);
+    } else if (hasCarrier) {
       stage = Stage.IDLE;
       pollMillis = MIN_POLL_MILLIS;
       probes.scheduler.submitStep(this, priority);
@@ -158,7 +187,12 @@ final class PortProber extends ProbeScheduler.Task {
   @Override
   void runStep() {
     mayAnswerRequest = true;
-    if (!parent.isMaster() || (stage == Stage.IDLE && !isFarEndPrepared())) {
+    if (result.state() == State.UNPREPARED) {
+      tryPrepare();
+      sendAnnouncement();
+      restartRound();
+    } else if (!connection.isMaster() || (stage == Stage.IDLE && !isFarEndPrepared())) {
+      expireAnnouncement();
       stage = Stage.IDLE;
       scheduleStep(priority, pollMillis);
       pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
@@ -166,7 +200,7 @@ final class PortProber extends ProbeScheduler.Task {
       startRound();
     } else if (attemptCount < TIMEOUTS_MILLIS.size()) {
       sendAttempt();
-    } else if (!parent.hasAnsweredSince(timeoutNanos)) {
+    } else if (!connection.hasAnsweredSince(timeoutNanos)) {
       // The probes or their returns may still be queued in the switch, the connection or here.
       scheduleStep(Priority.BACKGROUND, TIMEOUTS_MILLIS.getFirst());
     } else if (stage == Stage.MEASURING_MTU) {
@@ -184,7 +218,53 @@ final class PortProber extends ProbeScheduler.Task {
     return probes.getResult(link ^ 1).state() != State.UNPREPARED;
   }
 
+  private void sendAnnouncement() {
+    if (!areRulesConfirmed
+        && connection.isMaster()
+        && connection.hasRefusedRule()
+        && isFarEndPrepared()
+        && !connection.mayOutputUnbooked(link)) {
+      parent.sendProbe(port, ANNOUNCEMENT_NONCE, 0);
+    }
+  }
+
+  private void onAnnouncement(PortStamp sender) {
+    if (!hasCarrier || result.state() == State.UNPREPARED || isFarEndPrepared()) {
+      return;
+    }
+    if (sender.equals(expectedStamp)) {
+      announcementDeadlineNanos = probes.scheduler.getNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
+      tryVerify(() -> {});
+    } else if (isPeerVerified) {
+      setState(State.PENDING, null);
+    }
+  }
+
+  private void expireAnnouncement() {
+    if (isPeerVerified && probes.scheduler.getNanos() >= announcementDeadlineNanos) {
+      setState(State.PENDING, null);
+    }
+  }
+
+  /** A verified link gets paths at once, so the port must accept labels first. */
+  private boolean tryVerify(Runnable retry) {
+    isPeerVerified = true;
+    if (result.state() != State.VERIFIED && !connection.awaitSegmentEntry(link, retry)) {
+      return false;
+    }
+    isUnverifiedSinceCarrierLoss = false;
+    setState(State.VERIFIED, null);
+    return true;
+  }
+
+  private void repeatProbe(long roundNonce, int mtuBytes) {
+    if (stage == Stage.VERIFYING && nonce == roundNonce && connection.isMaster()) {
+      parent.sendProbe(port, nonce, mtuBytes);
+    }
+  }
+
   private void startRound() {
+    announcementDeadlineNanos = Long.MAX_VALUE;
     nonce = parent.createNonce();
     stage = Stage.VERIFYING;
     attemptCount = 0;
@@ -217,7 +297,9 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   void onFrame(ProbeFrame frame) {
-    if (frame.isRequest()) {
+    if (frame.isRequest() && frame.nonce() == ANNOUNCEMENT_NONCE) {
+      onAnnouncement(new PortStamp(frame.senderDpid(), frame.senderPort()));
+    } else if (frame.isRequest()) {
       onRequest(new PortStamp(frame.senderDpid(), frame.senderPort()));
     } else if (stage != Stage.IDLE && frame.nonce() == nonce && frame.senderPort() == port) {
       onReturn(frame.getStamp(), frame.mtuBytes());
@@ -229,7 +311,7 @@ final class PortProber extends ProbeScheduler.Task {
     if (!mayAnswerRequest
         || !hasCarrier
         || result.state() == State.UNPREPARED
-        || !parent.isMaster()
+        || !connection.isMaster()
         || sender.equals(expectedStamp) == (result.state() == State.VERIFIED)
         || (result.state() == State.MISCABLED && sender.equals(foundStamp))
         || (stage == Stage.VERIFYING && attemptCount == 1)) {
@@ -251,8 +333,10 @@ final class PortProber extends ProbeScheduler.Task {
         finishFaultyRound(State.MISCABLED, stamp);
       }
     } else if (stage == Stage.VERIFYING) {
-      isUnverifiedSinceCarrierLoss = false;
-      setState(State.VERIFIED, null);
+      long roundNonce = nonce;
+      if (!tryVerify(() -> repeatProbe(roundNonce, mtuBytes))) {
+        return;
+      }
       if (mtuBytes == MAX_MTU_BYTES) {
         returnedMtuBytes = mtuBytes;
         finishMeasurement();
@@ -312,6 +396,7 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void setState(State state, @Nullable PortStamp stamp) {
+    isPeerVerified = state == State.VERIFIED;
     setResult(new ProbeResult(state, result.mtuBytes()));
     if (!Objects.equals(stamp, foundStamp)) {
       foundStamp = stamp;

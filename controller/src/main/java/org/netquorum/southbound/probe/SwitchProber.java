@@ -21,6 +21,17 @@ public final class SwitchProber {
     /** Returns whether the switch has answered a request that was sent at or after the time. */
     boolean hasAnsweredSince(long requestNanos);
 
+    boolean hasRefusedRule();
+
+    /** Returns whether a rule of a freed path may still output on the outgoing {@code link}. */
+    boolean mayOutputUnbooked(int link);
+
+    /**
+     * Returns whether the port of the outgoing {@code link} accepts the labels of its verified
+     * peer. If not, {@code retry} may run once it does.
+     */
+    boolean awaitSegmentEntry(int link, Runnable retry);
+
     void sendFrame(int port, byte[] frame);
 
     /** {@code detail} is a predicate whose subject is the switch; null if no port is miscabled. */
@@ -111,12 +122,8 @@ public final class SwitchProber {
     probes.setProber(prober.getLink(), null);
   }
 
-  boolean isMaster() {
-    return connection.isMaster();
-  }
-
-  boolean hasAnsweredSince(long requestNanos) {
-    return connection.hasAnsweredSince(requestNanos);
+  Connection getConnection() {
+    return connection;
   }
 
   long createNonce() {

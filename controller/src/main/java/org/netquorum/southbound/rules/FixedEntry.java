@@ -39,6 +39,10 @@ class FixedEntry extends RuleEntry {
         : Deletion.NONE;
   }
 
+  boolean hasKey(FlowKey otherKey) {
+    return key.equals(otherKey);
+  }
+
   @Override
   boolean needsRule(FlowKey removedKey, long cookie) {
     return desired.rule() != null && getPriority() == EntryPriority.STATIC;

@@ -1,5 +1,8 @@
 package org.netquorum.southbound.rules;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -32,6 +35,16 @@ final class GateTracker {
 
   private final List<Report> awaitedReports = new ArrayList<>(0);
   private final Set<Report> sentReports = new HashSet<>(0);
+
+  /** The gates of the links that end at the switch and need a rule. */
+  private final List<Gate> incomingGates = new ArrayList<>(0);
+
+  /** The {@link #closedInPorts} without a link or a path. They drop every label stack. */
+  private IntSet unusedPorts = IntSet.of();
+
+  /** The {@link #unusedPorts} that hold that rule and no per-hop rule, and so need no gate rule. */
+  private IntSet vacatedPorts = IntSet.of();
+
   private boolean isPollScheduled;
 
   GateTracker(RuleTable table, int switchIndex) {
@@ -44,12 +57,14 @@ final class GateTracker {
     Inventory inventory = table.getContext().inventory().get();
     IntSet previousOutPorts = new IntOpenHashSet(closedOutPorts);
     closedInPorts.clear();
+    incomingGates.clear();
     closedOutPorts.clear();
     awaitedReports.clear();
     for (Gate gate : gates) {
       boolean isTarget = inventory.getTarget(gate.link()) == switchIndex;
       if (gate.needsRule() && isTarget) {
         closedInPorts.add(inventory.getTargetPort(gate.link()));
+        incomingGates.add(gate);
       } else if (gate.needsRule()) {
         closedOutPorts.add(inventory.getSourcePort(gate.link()));
       }
@@ -70,8 +85,49 @@ final class GateTracker {
     return isChanged;
   }
 
+  /**
+   * Returns whether {@link #createRules} has changed. The port of a removed link is an access port
+   * once its paths and their rules are gone, and a gate rule would drop its host's binding labels.
+   *
+   * @param unusedLinks the removed incoming links that no path crosses
+   */
+  boolean updateVacatedPorts(Set<Integer> unusedLinks) {
+    if (incomingGates.isEmpty() && unusedPorts.isEmpty()) {
+      return false;
+    }
+    Inventory inventory = table.getContext().inventory().get();
+    IntSet ports = new IntOpenHashSet(closedInPorts);
+    for (Gate gate : incomingGates) {
+      int port = inventory.getTargetPort(gate.link());
+      if (gate.state() != Gate.State.CLOSED
+          || inventory.findLink(switchIndex, port) >= 0
+          || !Arrays.stream(inventory.findRemovedLinks(switchIndex, port))
+              .allMatch(link -> unusedLinks.contains(link ^ 1))) {
+        ports.remove(port);
+      }
+    }
+    IntSet vacated = IntOpenHashSet.toSet(ports.intStream().filter(this::isVacated));
+    boolean isChanged = !ports.equals(unusedPorts) || !vacated.equals(vacatedPorts);
+    unusedPorts = ports;
+    vacatedPorts = vacated;
+    return isChanged;
+  }
+
+  private boolean isVacated(int port) {
+    return vacatedPorts.contains(port)
+        || (table.isInstalledAndIdle(GateRules.createStackDropRule(port))
+            && !table.hasHopRule(port));
+  }
+
   List<FlowRule> createRules() {
-    return closedInPorts.intStream().sorted().mapToObj(GateTracker::createRule).toList();
+    return Stream.concat(
+            streamRulePorts().sorted().mapToObj(GateTracker::createRule),
+            unusedPorts.intStream().sorted().mapToObj(GateRules::createStackDropRule))
+        .toList();
+  }
+
+  private IntStream streamRulePorts() {
+    return closedInPorts.intStream().filter(port -> !vacatedPorts.contains(port));
   }
 
   private static FlowRule createRule(int inPort) {
@@ -120,7 +176,7 @@ final class GateTracker {
     unstoppedEntries.removeIf(entry -> !mayUseClosedPort(entry));
     // A removed switch's own gates replace those that stood in for them; see PortGates.
     boolean hasStoppedOutput =
-        unstoppedEntries.isEmpty() && closedInPorts.intStream().allMatch(this::holdsRule);
+        unstoppedEntries.isEmpty() && streamRulePorts().allMatch(this::holdsRule);
     List<Report> reports =
         awaitedReports.stream().filter(report -> isReached(report, hasStoppedOutput)).toList();
     awaitedReports.removeAll(reports);

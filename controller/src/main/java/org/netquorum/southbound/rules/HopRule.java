@@ -35,12 +35,16 @@ public record HopRule(LabelRule rule, long cookieRevision) {
   }
 
   static boolean isSharedKey(long key) {
-    return key >>> 32 == ANY_PORT;
+    return getInPort(key) == ANY_PORT;
+  }
+
+  static int getInPort(long key) {
+    return (int) (key >>> 32);
   }
 
   /** {@code key} must not be that of a shared rule. */
   static FlowMatch createMatch(long key) {
-    return FlowMatch.ofLabel((int) (key >>> 32), (int) key);
+    return FlowMatch.ofLabel(getInPort(key), (int) key);
   }
 
   public RuleId getId() {

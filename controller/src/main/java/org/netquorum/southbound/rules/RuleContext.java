@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.probe.LinkProbes;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -33,6 +34,8 @@ public record RuleContext(
     InstallListener installListener,
     LearnedLimits learnedLimits,
     IntPredicate isOverbooked,
+    IntPredicate isLinkBooked,
+    LinkProbes linkProbes,
     TableLimitListener tableLimitListener,
     MissingRuleListener missingRuleListener,
     Consumer<RuleId> lostRuleListener,

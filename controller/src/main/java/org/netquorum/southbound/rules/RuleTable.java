@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.GateRules;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -50,7 +51,8 @@ public final class RuleTable {
       MeterTable meters,
       OverlapGuard overlapGuard,
       StaticRuleSet staticRules,
-      GateTracker gates) {}
+      GateTracker gates,
+      PeerGuard peerGuard) {}
 
   private final int switchIndex;
   private final RuleContext context;
@@ -212,13 +214,63 @@ public final class RuleTable {
     }
   }
 
+  /** Adapts the static rules to probe results and bookings, whose changes cause no call. */
+  public void checkPorts() {
+    if (attachment != null
+        && (attachment.peerGuard().updateBlockedPorts()
+            || getGates().updateVacatedPorts(unusedLinks))) {
+      updateStaticRules().forEach(this::enqueue);
+    }
+  }
+
+  /**
+   * Returns whether the port of the outgoing {@code link}, whose peer a probe has just verified,
+   * accepts labels. If not, {@code retry} runs once it does, unless the switch is not listed.
+   */
+  public boolean awaitSegmentEntry(int link, Runnable retry) {
+    Inventory inventory = context.inventory().get();
+    if (gates.isEmpty() && !PeerGuard.touchesRemovedLink(inventory, link)) {
+      return true;
+    }
+    checkGraphRevision();
+    checkPorts();
+    return attachment != null
+        && getStaticRules()
+            .awaitRule(TransitRules.getSegmentEntryKey(inventory.getSourcePort(link)), retry);
+  }
+
+  /** Returns whether a rule of a freed path may still output on the outgoing {@code link}. */
+  public boolean mayOutputUnbooked(int link) {
+    Inventory inventory = context.inventory().get();
+    int port = inventory.getSourcePort(link);
+    return PeerGuard.touchesRemovedLink(inventory, link)
+        && !context.isLinkBooked().test(link)
+        && (attachment == null
+            || ingresses.values().stream()
+                .flatMap(entry -> Stream.of(entry.getInstalledRule(), entry.getSupersededRule()))
+                .anyMatch(rule -> rule != null && rule.outPort() == port));
+  }
+
+  /** Returns whether a per-hop rule that is desired or installed matches {@code inPort}. */
+  boolean hasHopRule(int inPort) {
+    return hops.keySet().longStream().anyMatch(key -> HopRule.getInPort(key) == inPort);
+  }
+
   private List<FixedEntry> updateStaticRules() {
     Inventory inventory = context.inventory().get();
     graphRevision = inventory.getGraphRevision();
     List<FlowRule> rules =
         new ArrayList<>(
             StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules, unusedLinks));
+    PeerGuard peerGuard = getAttachment().peerGuard();
+    peerGuard.selectGuardedLinks(inventory, /* hasGate= */ !gates.isEmpty());
+    peerGuard.updateBlockedPorts();
+    for (int port : peerGuard.getBlockedPorts()) {
+      FlowRule dropRule = GateRules.createStackDropRule(port);
+      rules.replaceAll(rule -> rule.getKey().equals(dropRule.getKey()) ? dropRule : rule);
+    }
     rules.addAll(temporaryRules);
+    getGates().updateVacatedPorts(unusedLinks);
     getGates().createRules().stream()
         .filter(gate ->
             listedRules.stream()
@@ -299,7 +351,8 @@ public final class RuleTable {
             new MeterTable(this),
             new OverlapGuard(),
             new StaticRuleSet(this),
-            new GateTracker(this, switchIndex));
+            new GateTracker(this, switchIndex),
+            new PeerGuard(context, switchIndex));
     addListedMeters(actual);
     List<FlowRule> rules = sentinels.adoptSentinels(actual.rules);
     for (FlowRule rule : rules) {

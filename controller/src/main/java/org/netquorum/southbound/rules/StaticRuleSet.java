@@ -179,6 +179,11 @@ final class StaticRuleSet {
     return missingEntries.isEmpty();
   }
 
+  /** Returns false if the desired rule with {@code key} is missing, and then awaits all rules. */
+  boolean awaitRule(FlowKey key, Runnable task) {
+    return missingEntries.stream().noneMatch(entry -> entry.hasKey(key)) || awaitRules(task);
+  }
+
   void cancelWait(Runnable task) {
     waitingTasks.remove(task);
     dropRuleTasks.remove(task);

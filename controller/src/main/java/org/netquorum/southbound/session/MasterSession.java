@@ -211,6 +211,7 @@ final class MasterSession {
       if (graphRevision != context.inventory().get().getGraphRevision()) {
         prepareProbes();
       }
+      owned.getRules().checkPorts();
       reconciler.tick(nowNanos, elapsedTicks);
     }
     if (ruleMove != null) {

@@ -175,6 +175,21 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
   }
 
   @Override
+  public boolean hasRefusedRule() {
+    return owned.getState().hasCondition(SwitchCondition.REFUSED_RULE);
+  }
+
+  @Override
+  public boolean mayOutputUnbooked(int link) {
+    return owned.getRules().mayOutputUnbooked(link);
+  }
+
+  @Override
+  public boolean awaitSegmentEntry(int link, Runnable retry) {
+    return owned.getRules().awaitSegmentEntry(link, retry);
+  }
+
+  @Override
   public void sendFrame(int port, byte[] frame) {
     channel.send(new ControllerMessage.PacketOut(port, Pipeline.RESERVED_QUEUE, frame));
     // The probes of a switch's ports are mostly due together, and then share one write.

@@ -47,8 +47,8 @@ record RequestLinkStates(TopologyTable table, LiveWatermarks watermarks, long ar
   }
 
   @Override
-  public boolean lacksProbeRules(int directedLink) {
-    return table.lacksProbeRules(directedLink);
+  public boolean isVerifiedOneWay(int directedLink) {
+    return table.isVerifiedOneWay(directedLink);
   }
 
   @Override

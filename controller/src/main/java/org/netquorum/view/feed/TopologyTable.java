@@ -198,10 +198,11 @@ public final class TopologyTable implements LinkStateTable {
   }
 
   @Override
-  public boolean lacksProbeRules(int directedLink) {
+  public boolean isVerifiedOneWay(int directedLink) {
     int[] current = ends;
     return directedLink < current.length
-        && (getReportedFlags(current[directedLink]) & PortFlags.UNPREPARED) != 0;
+        && (getReportedFlags(current[directedLink]) & PortFlags.UNPREPARED) != 0
+        && PortFlags.getVerification(getReportedFlags(current[directedLink ^ 1])) == LinkStatus.Verification.VERIFIED;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.netquorum.view.publisher;
 
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -105,7 +106,14 @@ final class OwnedSwitch {
   }
 
   boolean hasUnreportedLinks(TopologyTable table) {
-    return table.getLinks(index).length != reportedFlags.length;
+    int[] links = table.getLinks(index);
+    // A link that is added again must not inherit the probe result of an unreachable switch.
+    return links.length != reportedFlags.length
+        || (!reachable
+            && Arrays.stream(links)
+                .anyMatch(link ->
+                    table.getInventory().isLinkRemoved(link)
+                        && !table.getProbeResult(link).equals(ProbeResult.UNPREPARED)));
   }
 
   SwitchReport.Builder createReport(TopologyTable table, IntFunction<ProbeResult> probeResults) {

@@ -172,6 +172,21 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   }
 
   @Override
+  public boolean hasRefusedRule() {
+    return false;
+  }
+
+  @Override
+  public boolean mayOutputUnbooked(int link) {
+    return false;
+  }
+
+  @Override
+  public boolean awaitSegmentEntry(int link, Runnable retry) {
+    return true;
+  }
+
+  @Override
   public void setMiscabling(String detail) {}
 
   @Override
