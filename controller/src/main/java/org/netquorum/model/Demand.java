@@ -1,7 +1,7 @@
 package org.netquorum.model;
 
-import java.util.function.IntBinaryOperator;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 
@@ -53,7 +53,9 @@ public record Demand(
     return findLinkAtAccessPort(inventory::findLink);
   }
 
-  /** Like {@link #findAccessPortOnLink}; {@code findLink} maps a switch and a port to a link or -1. */
+  /**
+   * Like {@link #findAccessPortOnLink}; {@code findLink} maps a switch and a port to a link or -1.
+   */
   public int findLinkAtAccessPort(IntBinaryOperator findLink) {
     if (match == null) {
       return -1;

@@ -194,8 +194,8 @@ public final class PathPlanner {
 
   /**
    * Returns candidates like those of {@link #planPath} for a record that has no working path. If no
-   * path is fresh, they may cross links whose last report is late, or that only one end can verify: such a
-   * path can at worst be broken too. A working standby path needs no search.
+   * path is fresh, they may cross links whose last report is late, or that only one end can verify:
+   * such a path can at worst be broken too. A working standby path needs no search.
    */
   public RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
@@ -224,8 +224,8 @@ public final class PathPlanner {
   }
 
   /**
-   * Returns the reported state, or {@code DAMPED} for a link that only one end can
-   * verify. The entries that its probe rules need may be those of the records that wait for it.
+   * Returns the reported state, or {@code DAMPED} for a link that only one end can verify. The
+   * entries that its probe rules need may be those of the records that wait for it.
    */
   private LinkState getFallbackState(Inventory inventory, int link) {
     LinkState state = linkStates.getReportedState(link);

@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.southbound.openflow.Pipeline;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -11,11 +10,11 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.netquorum.api.Reason;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
 import org.netquorum.api.Match;
+import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
@@ -25,6 +24,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.model.PortGates;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.switchmodel.PortId;
 
 /**
@@ -257,11 +257,12 @@ class PortRoleTest {
   void restorationTakesALinkWithoutProbeRulesOnlyIfItsFarEndVerifiesIt(boolean isMiscabled) {
     removeLink(1);
     deployment.getEvents().runFor(3000);
-    getSwitch("a")
-        .setRefusedRules(
-            rule -> rule.getKey().priority() == Pipeline.PROBE_PRIORITY + 1);
+    getSwitch("a").setRefusedRules(rule -> rule.getKey().priority() == Pipeline.PROBE_PRIORITY + 1);
     if (isMiscabled) {
-      dataPlane.getCabling().swapCables(new PortId(getSwitch("m").getIndex(), 1), dataPlane.getSourcePort(2 * LINK_OF_D));
+      dataPlane
+          .getCabling()
+          .swapCables(
+              new PortId(getSwitch("m").getIndex(), 1), dataPlane.getSourcePort(2 * LINK_OF_D));
     }
     addLink("a", 1);
     deployment.getEvents().runFor(20_000);

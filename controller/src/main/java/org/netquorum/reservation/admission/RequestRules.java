@@ -1,6 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.reservation.state.RemovedLinkPorts;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +15,7 @@ import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.RemovedLinkPorts;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.Resize;

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.reservation.state.RemovedLinkPorts;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.RemovedLinkPorts;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.WorkScheduler;
 

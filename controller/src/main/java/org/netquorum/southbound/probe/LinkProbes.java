@@ -53,8 +53,8 @@ public final class LinkProbes {
   }
 
   /**
-   * Returns the state of the source of the link, which is {@code VERIFIED} as soon as the right peer
-   * has answered. The reported state follows once the port accepts the peer's labels.
+   * Returns the state of the source of the link, which is {@code VERIFIED} as soon as the right
+   * peer has answered. The reported state follows once the port accepts the peer's labels.
    */
   public ProbeResult.State getPeerState(int directedLink) {
     PortProber prober = findProber(directedLink);

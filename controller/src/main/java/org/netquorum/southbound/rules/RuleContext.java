@@ -1,6 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.probe.LinkProbes;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -18,6 +17,7 @@ import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopExchange;
 import org.netquorum.southbound.confirmation.RuleId;
+import org.netquorum.southbound.probe.LinkProbes;
 
 /**
  * The collaborators that the rule tables of all switches share, each callable on the switch thread.

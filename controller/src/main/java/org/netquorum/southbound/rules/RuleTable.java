@@ -1,6 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.openflow.GateRules;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -28,6 +27,7 @@ import org.netquorum.southbound.foreign.ForeignRules;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.GateRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.TransitRules;

@@ -202,7 +202,8 @@ public final class TopologyTable implements LinkStateTable {
     int[] current = ends;
     return directedLink < current.length
         && (getReportedFlags(current[directedLink]) & PortFlags.UNPREPARED) != 0
-        && PortFlags.getVerification(getReportedFlags(current[directedLink ^ 1])) == LinkStatus.Verification.VERIFIED;
+        && PortFlags.getVerification(getReportedFlags(current[directedLink ^ 1]))
+            == LinkStatus.Verification.VERIFIED;
   }
 
   @Override
