@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.api.Link;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.inventory.InventoryLoader;
 import org.netquorum.reservation.inventory.InventoryUpdate;
@@ -19,6 +20,17 @@ import org.netquorum.reservation.wire.Request;
 
 /** Writes from an origin whose every attempt is one inventory revision behind the leader. */
 class ChangingInventoryTest {
+  private static final DemandOptions ETHERNET_OPTIONS =
+      new DemandOptions(
+          /* allowOverlap= */ false,
+          /* bidirectional= */ true,
+          DemandOptions.Payload.ETHERNET,
+          DemandOptions.DEFAULT.priority(),
+          DemandOptions.DEFAULT.protection(),
+          DemandOptions.DEFAULT.exclusions(),
+          DemandOptions.DEFAULT.description(),
+          DemandOptions.DEFAULT.tenant());
+
   // Directed link 0 is the direct path from a to b; 2 and 4 are a detour.
   private final ScriptedCluster cluster =
       new ScriptedCluster("a b 1000 10", "a c 2000 20", "c b 2000 20");
@@ -66,6 +78,20 @@ class ChangingInventoryTest {
     commitAttemptAfterLoad("a b 1000 10", "a c 2000 20", "c b 2000 20", "b d 1000 10");
     cluster.assertRefused(Reason.INVALID_ARGUMENT, reply);
     assertNull(cluster.getState().findRecord("r"));
+  }
+
+  /** WRONG-602. */
+  @Test
+  void secondAttemptWithinOneSwitchCannotFollowItsRemoval() {
+    var endpoints =
+        new WriteRequest.Endpoints(
+            "c", "c", 1000, new TrafficMatch(7, 0, 0, 0, 0, 0, 8), ETHERNET_OPTIONS);
+    var reply = cluster.submit(3, Request.Kind.RESERVE, "r", 0, 100, endpoints);
+    commitAttemptAfterUnrelatedChange();
+    cluster.await(cluster.removeSwitch("c"));
+    cluster.commit(cluster.withheldProposals.removeFirst());
+    assertNull(cluster.getState().findRecord("r"));
+    cluster.assertRefused(Reason.INVALID_ARGUMENT, reply);
   }
 
   @Test

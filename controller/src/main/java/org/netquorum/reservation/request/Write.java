@@ -271,7 +271,12 @@ final class Write implements ProposalTracker.Proposer {
               ? null
               : ExcludedLinks.describeWrongName(inventory, demand);
       if (problem != null) {
-        refuseEndpoints(Arguments.createError(problem));
+        if (wasApplied()) {
+          // The names were valid for an earlier attempt, whose outcome the leader repeats.
+          proposeAttempt(attempts.createAttempt(dispatcher.allocateAttemptId(), demand));
+        } else {
+          refuseNames(Arguments.createError(problem));
+        }
         return;
       }
     } else {
@@ -323,15 +328,24 @@ final class Write implements ProposalTracker.Proposer {
     return false;
   }
 
+  /** Refuses a reserve whose endpoints no existing reservation can have. */
   private void refuseEndpoints(ApiException error) {
-    if (state.wasApplied(keys.computeOutcomeKey(state.getState()), keys.idKey())) {
+    if (wasApplied()) {
       // An earlier attempt took effect, and its reservation ended before the inventory changed.
       phase = Phase.DECIDED;
       reply.sendReleasedError();
     } else {
-      phase = Phase.WAITING;
-      reply.runWhenVisible(state.getInventory().getLogIndex(), () -> failWrite(error));
+      refuseNames(error);
     }
+  }
+
+  private void refuseNames(ApiException error) {
+    phase = Phase.WAITING;
+    reply.runWhenVisible(state.getInventory().getLogIndex(), () -> failWrite(error));
+  }
+
+  private boolean wasApplied() {
+    return state.wasApplied(keys.computeOutcomeKey(state.getState()), keys.idKey());
   }
 
   /** The record of another tenant must not influence the reply. */
