@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * records and decodes only those that concern it.
  */
 public final class RecordChange {
+  private DecisionCause cause = DecisionCause.UNKNOWN;
   private int slot;
   private @Nullable EncodedRecord before;
   private @Nullable EncodedRecord after;
@@ -23,6 +24,15 @@ public final class RecordChange {
     decodedBefore = null;
     decodedAfter = null;
     return this;
+  }
+
+  /** Sets the cause of the following changes. */
+  public void setCause(DecisionCause cause) {
+    this.cause = cause;
+  }
+
+  public DecisionCause getCause() {
+    return cause;
   }
 
   public int getSlot() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
@@ -40,10 +41,10 @@ public final class InstallTracker implements ReservationTable.Listener {
     long dependencyIndex;
 
     /**
-     * Whether another write has resized the record, whose later revisions are then not this
+     * Whether another write has changed the record, whose later revisions are then not this
      * write's.
      */
-    boolean isResized;
+    boolean isOverwritten;
 
     final long deadlineNanos;
     final Callback callback;
@@ -102,12 +103,13 @@ public final class InstallTracker implements ReservationTable.Listener {
       boolean isConfirmation =
           !before.isConfirmed() && (after == null || after.revision() == before.getRevision());
       long index = isConfirmation ? 0 : state.getLastIndex();
-      removeWaiters(slot, waiter -> updateWaiter(waiter, after, index));
+      boolean isWrite = change.getCause() == DecisionCause.REQUEST;
+      removeWaiters(slot, waiter -> updateWaiter(waiter, after, index, isWrite));
     }
   }
 
   /** Returns whether the change completed the waiter. */
-  private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after, long index) {
+  private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after, long index, boolean isWrite) {
     waiter.dependencyIndex = Math.max(waiter.dependencyIndex, index);
     if (waiter.record.phase() == Phase.RELEASED) {
       // The confirmation of a release removes the record, as does the removal of its source.
@@ -117,14 +119,14 @@ public final class InstallTracker implements ReservationTable.Listener {
     if (after == null || after.phase() == Phase.RELEASED) {
       return completeWaiter(waiter, false);
     }
-    waiter.isResized |= isResize(waiter.record, after);
-    if (!waiter.isResized) {
+    waiter.isOverwritten |= isWrite || isRevisedInPlace(waiter.record, after);
+    if (!waiter.isOverwritten) {
       waiter.record = after;
     }
     if (after.phase() == Phase.DOWN) {
       return completeWaiter(waiter, false);
     }
-    // A confirmation keeps the confirmed path as the first. If a later resize created that path,
+    // A confirmation keeps the confirmed path as the first. If a later write created that path,
     // the ingress may never have used the waiter's.
     return after.confirmedRevision() >= waiter.record.revision()
         && completeWaiter(
@@ -135,13 +137,12 @@ public final class InstallTracker implements ReservationTable.Listener {
                         || leg.paths().getFirst().revision() <= waiter.record.revision()));
   }
 
-  /** A resize to the same bandwidth differs from a reroute in that it changes no path. */
-  private static boolean isResize(ReservationRecord before, ReservationRecord after) {
-    return after.bandwidthMbps() != before.bandwidthMbps()
-        || (after.revision() != before.revision()
-            && after.phase() == Phase.ACTIVE
-            && after.hasSamePathSince(before)
-            && after.listCurrentPaths().size() == before.listCurrentPaths().size());
+  /** Returns whether {@code after} is a new revision with the same paths, unlike a restoration. */
+  private static boolean isRevisedInPlace(ReservationRecord before, ReservationRecord after) {
+    return after.revision() != before.revision()
+        && after.phase() == Phase.ACTIVE
+        && after.hasSamePathSince(before)
+        && after.listCurrentPaths().size() == before.listCurrentPaths().size();
   }
 
   @Override

@@ -236,6 +236,10 @@ public final class BlockReader {
     return leaderTimeMillis;
   }
 
+  DecisionCause getCause() {
+    return cause;
+  }
+
   /** Returns the cause and the actor of the current decision. */
   public DecisionContext decodeContext() {
     return new DecisionContext(cause, causeLink, controllerId, tokenId);

@@ -70,6 +70,7 @@ final class DecisionApplier {
   void applyDecision(BlockReader reader, long logIndex) {
     this.logIndex = logIndex;
     sequence = reader.getSequence();
+    change.setCause(reader.getCause());
     state.timeMillis = Math.max(state.timeMillis, reader.getLeaderTimeMillis());
     reader.startEvents(state.events, state.timeMillis);
     for (Operation operation = reader.nextOperation();
