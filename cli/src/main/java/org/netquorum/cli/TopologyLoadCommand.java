@@ -92,17 +92,21 @@ final class TopologyLoadCommand extends ClientCommand<LoadTopologyResponse> {
 
   /** Prints the affected reservations, and then the size of the inventory. */
   static void printResult(LoadTopologyResponse response, boolean isDryRun, PrintWriter output) {
-    int affectedCount = response.getMovedCount() + response.getDownCount();
+    int affectedCount =
+        response.getMovedCount() + response.getDownCount() + response.getReleasedCount();
     if (affectedCount > 0) {
       Table effects = new Table("RESERVATION", "EFFECT");
       response.getMovedIdsList().forEach(id -> effects.addRow(id, "moved"));
       response.getDownIdsList().forEach(id -> effects.addRow(id, "DOWN"));
+      response.getReleasedIdsList().forEach(id -> effects.addRow(id, "released"));
       effects.print(output);
-      int listedCount = response.getMovedIdsCount() + response.getDownIdsCount();
+      int listedCount =
+          response.getMovedIdsCount() + response.getDownIdsCount() + response.getReleasedIdsCount();
       output.printf(
-          "reservations moved: %d, DOWN: %d%s%n",
+          "reservations moved: %d, DOWN: %d%s%s%n",
           response.getMovedCount(),
           response.getDownCount(),
+          response.getReleasedCount() > 0 ? ", released: " + response.getReleasedCount() : "",
           listedCount < affectedCount ? " (" + listedCount + " are shown)" : "");
     }
     if (isDryRun) {

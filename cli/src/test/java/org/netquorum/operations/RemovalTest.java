@@ -62,6 +62,11 @@ class RemovalTest {
 
       // A switch that is still connected loses its rules.
       cluster.runCommand("topology", "remove-switch", "b").assertFailure("\"from-b\"");
+      assertTrue(
+          cluster
+              .runCommand("topology", "remove-switch", "b", "--release-reservations", "--dry-run")
+              .assertSuccess()
+              .contains("reservations moved: 1, DOWN: 0, released: 1"));
       HttpRequest removal =
           HttpRequest.newBuilder(
                   cluster.getUrl("c2").resolve("/v1/switches/b?release_reservations=true"))
@@ -70,7 +75,8 @@ class RemovalTest {
       assertEquals(
           "{\"switch_count\":3,\"link_count\":2,\"added_switch_count\":0,\"added_link_count\":0,"
               + "\"changed_value_count\":0,\"changed_values\":[],"
-              + "\"moved_ids\":[\"transit\"],\"moved_count\":1,\"down_ids\":[],\"down_count\":0}\n",
+              + "\"moved_ids\":[\"transit\"],\"moved_count\":1,\"down_ids\":[],\"down_count\":0,"
+              + "\"released_ids\":[\"from-b\"],\"released_count\":1}\n",
           http.send(removal, HttpResponse.BodyHandlers.ofString()).body());
       waitForPath(cluster, "a", "d", "c");
       assertEquals(Set.of("transit"), TestCluster.listReservations(cluster.client).keySet());

@@ -15,6 +15,13 @@ record ChangedLinkStates(LinkStateTable view, IntPredicate isExcluded) implement
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
+  public LinkStateTable withAgesAt(long arrivalNanos) {
+    LinkStateTable aged = view.withAgesAt(arrivalNanos);
+    return aged == view ? this : new ChangedLinkStates(aged, isExcluded);
+  }
+
+  @Override
   public int getVerifiedMtuBytes(int directedLink) {
     return view.getVerifiedMtuBytes(directedLink);
   }

@@ -15,8 +15,13 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.inventory.ChangeImpact;
 import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.Restore;
+import org.netquorum.reservation.wire.Route;
 
 /** Inventory changes with more detours than a block or a proposal holds (LOSS-600, MINOR-605). */
 class LargeRemovalTest {
@@ -151,6 +156,31 @@ class LargeRemovalTest {
     assertEquals(300, cluster.await(removal).impact().movedCount());
     reserves.forEach(cluster::await);
     assertEquals(600, getDetourMbps());
+  }
+
+  @Test
+  void movedPathsDoNotReturnBetweenBatches() {
+    reserveDirectPaths(LARGE_COUNT).forEach(cluster::await);
+    origin.withholdsProposals = true;
+    removeDirectLink();
+    decideNextProposal();
+    cluster.advanceMillis(1000);
+    ReservationRecord moved = cluster.getState().findRecord("r0");
+    var reoptimization =
+        Restore.Change.newBuilder()
+            .setSlot(moved.slot())
+            .setExpectedRevision(moved.revision())
+            .setCause(DecisionCause.REOPTIMIZATION.ordinal())
+            .addCandidates(Route.newBuilder().addLinks(0));
+    var proposal =
+        Proposal.newBuilder().setRestore(Restore.newBuilder().addChanges(reoptimization));
+
+    cluster.commit(proposal);
+    assertEquals(moved.revision(), cluster.getState().findRecord("r0").revision());
+    // The origin has stopped.
+    cluster.advanceMillis(20_000);
+    cluster.commit(proposal);
+    assertEquals(0, cluster.getState().findRecord("r0").getFirstLink());
   }
 
   private CompletableFuture<InventoryUpdate> commitFirstBlockOfRemoval() {

@@ -130,9 +130,9 @@ class RefusedRemovalTest {
     assertEquals(List.of("crosses"), error.getDetails().getDownIdsList());
     assertEquals(Phase.ACTIVE, cluster.getState().findRecord("ends").phase());
 
-    assertEquals(
-        new ChangeImpact(List.of(), 0, List.of("crosses"), 1),
-        cluster.await(removeSwitch(request.setForce(true))).impact());
+    var expected = new ChangeImpact(List.of(), 0, List.of("crosses"), 1, List.of("ends"), 1);
+    assertEquals(expected, cluster.await(removeSwitch(request.clone().setDryRun(true))).impact());
+    assertEquals(expected, cluster.await(removeSwitch(request.setForce(true))).impact());
   }
 
   @Test

@@ -56,7 +56,8 @@ class EditReplyTest extends ThreeRouteFixture {
         deployment.startCall(1, ReservationServiceGrpc.getResizeMethod(), createEdit("x").build());
     deployment.getEvents().runFor(200);
     Reservation committed = listReservations().getFirst();
-    assertEquals(List.of("a", "y", "b"), committed.getPathList().stream().map(Hop::getSwitch).toList());
+    assertEquals(
+        List.of("a", "y", "b"), committed.getPathList().stream().map(Hop::getSwitch).toList());
 
     Reservation later;
     if (isReroute) {

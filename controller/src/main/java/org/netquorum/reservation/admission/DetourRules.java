@@ -69,8 +69,7 @@ final class DetourRules {
       }
     }
     if (unplanned.size() > MAX_SEARCH_COUNT && !plan.getForce()) {
-      removalHolds.holdLinks(
-          RestorationSimulator.findDegradedLinks(base, simulator.getInventory()));
+      holdLinks(base, simulator.getInventory());
       return null;
     }
     int searchCount = Math.min(unplanned.size(), MAX_SEARCH_COUNT);
@@ -81,7 +80,16 @@ final class DetourRules {
     result.moves().addAll(searched.moves());
     result.downRecords().addAll(searched.downRecords());
     result.downRecords().addAll(unplanned.subList(searchCount, unplanned.size()));
-    return result.downRecords().isEmpty() || plan.getForce() ? result : null;
+    if (result.downRecords().isEmpty() || plan.getForce()) {
+      return result;
+    }
+    holdLinks(base, simulator.getInventory());
+    return null;
+  }
+
+  /** Keeps the next plan complete. */
+  private void holdLinks(Inventory base, Inventory changed) {
+    removalHolds.holdLinks(RestorationSimulator.findDegradedLinks(base, changed));
   }
 
   private int getSimulatedMtuBytes(int link) {
@@ -103,6 +111,7 @@ final class DetourRules {
   /** Makes those moves of a batch that still apply, and returns them. A new plan has the rest. */
   Result writeBatch(PendingProposal pending) {
     simulatedMtusBytes.clear();
+    removalHolds.recordBatch(pending.proposal.getDetourPlan().getDegradedLinksList());
     List<Move> moves = new ArrayList<>();
     for (DetourPlan.Detour detour : pending.proposal.getDetourPlan().getDetoursList()) {
       ReservationRecord record = log.getState().getRecord(detour.getSlot());

@@ -49,7 +49,8 @@ final class ProposalDecider {
             unconfirmedResizes,
             new RequestMemoryRules(log, scheduler, tokenCount),
             routing.switchStates());
-    restorationRules = new RestorationRules(log, searches, preemptor, routing.pathSearch());
+    restorationRules =
+        new RestorationRules(log, searches, preemptor, routing.pathSearch(), removalHolds);
     gateDecider = new GateDecider(log, routing.pathSearch(), routing.switchStates());
     chunkRules =
         new InventoryChunkRules(

@@ -13,11 +13,15 @@ import org.netquorum.runtime.Scheduler;
 /**
  * Defers the writes that have invalidated an attempt of a removal, so that a busy switch or link
  * can be removed. Those are the writes of a switch's reservations, which supersede its removal, and
- * new paths on a link, which its detour plan lacks. The timeout affects only progress.
+ * new paths on a link, which its detour plan lacks. It also keeps the paths that its batches have
+ * moved from returning. The timeouts affect only progress.
  */
 final class RemovalHolds {
   /** Exceeds a commit, a read and the round trip to the farthest client. */
   private static final long HOLD_NANOS = 1_000_000_000L;
+
+  /** Exceeds the time between two batches, which can include a new plan. */
+  private static final long VACATED_NANOS = 20_000_000_000L;
 
   private static final int MAX_DEFERRED_COUNT = 1 << 16;
 
@@ -27,6 +31,8 @@ final class RemovalHolds {
   private final Scheduler scheduler;
   private final Map<Integer, List<Runnable>> tasksByKey = new HashMap<>();
   private BitSet heldLinks = new BitSet();
+  private BitSet vacatedLinks = new BitSet();
+  private long vacatedEndNanos;
   private int deferredCount;
 
   RemovalHolds(Scheduler scheduler) {
@@ -43,8 +49,23 @@ final class RemovalHolds {
     startHold(LINKS_KEY);
   }
 
-  /** Ends the hold on links, after the current task. */
+  /** Records that a batch has moved paths off {@code directedLinks}. */
+  void recordBatch(List<Integer> directedLinks) {
+    vacatedLinks = new BitSet();
+    directedLinks.forEach(vacatedLinks::set);
+    vacatedEndNanos = scheduler.getNanos() + VACATED_NANOS;
+  }
+
+  /** Returns whether one of {@code candidates} would undo the move of a recent batch. */
+  boolean entersVacatedLink(List<Route> candidates) {
+    return !vacatedLinks.isEmpty()
+        && scheduler.getNanos() - vacatedEndNanos < 0
+        && crossesLink(candidates, vacatedLinks);
+  }
+
+  /** Ends both restrictions of links. The deferred tasks run after the current one. */
   void releaseLinks() {
+    vacatedLinks = new BitSet();
     List<Runnable> tasks = tasksByKey.get(LINKS_KEY);
     if (tasks != null) {
       scheduler.execute(() -> endHold(LINKS_KEY, tasks));
@@ -87,11 +108,12 @@ final class RemovalHolds {
   private @Nullable List<Runnable> findTasks(Demand demand, List<Route> candidates) {
     List<Runnable> tasks =
         tasksByKey.getOrDefault(demand.source(), tasksByKey.get(demand.destination()));
-    return tasks == null
-            && candidates.stream()
-                .flatMap(route -> route.getLinksList().stream())
-                .anyMatch(link -> link >= 0 && heldLinks.get(link))
-        ? tasksByKey.get(LINKS_KEY)
-        : tasks;
+    return tasks == null && crossesLink(candidates, heldLinks) ? tasksByKey.get(LINKS_KEY) : tasks;
+  }
+
+  private static boolean crossesLink(List<Route> candidates, BitSet links) {
+    return candidates.stream()
+        .flatMap(route -> route.getLinksList().stream())
+        .anyMatch(link -> link >= 0 && links.get(link));
   }
 }

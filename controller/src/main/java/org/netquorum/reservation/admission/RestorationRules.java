@@ -27,9 +27,15 @@ final class RestorationRules {
   private final PathSearchQueue searches;
   private final Preemptor preemptor;
   private final PathSearch pathSearch;
+  private final RemovalHolds removalHolds;
 
   RestorationRules(
-      DecisionLog log, PathSearchQueue searches, Preemptor preemptor, PathSearch pathSearch) {
+      DecisionLog log,
+      PathSearchQueue searches,
+      Preemptor preemptor,
+      PathSearch pathSearch,
+      RemovalHolds removalHolds) {
+    this.removalHolds = removalHolds;
     this.log = log;
     this.searches = searches;
     this.preemptor = preemptor;
@@ -83,6 +89,8 @@ final class RestorationRules {
       preemptor.deferTask(record.id(), () -> decideChange(pending, candidates));
       return;
     } else if (isOptional(change) && Routes.entersDrain(state.getInventory(), record, candidates)) {
+      outcome = Outcome.CONFLICT;
+    } else if (isImprovement(change) && removalHolds.entersVacatedLink(candidates)) {
       outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()
         && pending.proposal.getRestore().getInventoryRevision()

@@ -109,7 +109,8 @@ public final class InstallTracker implements ReservationTable.Listener {
   }
 
   /** Returns whether the change completed the waiter. */
-  private boolean updateWaiter(Waiter waiter, @Nullable ReservationRecord after, long index, boolean isWrite) {
+  private boolean updateWaiter(
+      Waiter waiter, @Nullable ReservationRecord after, long index, boolean isWrite) {
     waiter.dependencyIndex = Math.max(waiter.dependencyIndex, index);
     if (waiter.record.phase() == Phase.RELEASED) {
       // The confirmation of a release removes the record, as does the removal of its source.

@@ -10,12 +10,21 @@ import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.wire.AffectedSlots;
 
 /**
- * The reservations that an inventory change moves or takes {@code DOWN}. Each list has at most
- * {@link RestorationSimulator#MAX_LISTED_COUNT} ids.
+ * The reservations that an inventory change moves, takes {@code DOWN} or releases. Each list has at
+ * most {@link RestorationSimulator#MAX_LISTED_COUNT} ids.
  */
 public record ChangeImpact(
-    List<String> movedIds, int movedCount, List<String> downIds, int downCount) {
+    List<String> movedIds,
+    int movedCount,
+    List<String> downIds,
+    int downCount,
+    List<String> releasedIds,
+    int releasedCount) {
   static final ChangeImpact NONE = new ChangeImpact(List.of(), 0, List.of(), 0);
+
+  public ChangeImpact(List<String> movedIds, int movedCount, List<String> downIds, int downCount) {
+    this(movedIds, movedCount, downIds, downCount, List.of(), 0);
+  }
 
   static ChangeImpact resolveSlots(AffectedSlots slots, ReplicaState state) {
     IntFunction<String> findId = slot -> Objects.requireNonNull(state.viewRecord(slot)).decodeId();
@@ -35,7 +44,19 @@ public record ChangeImpact(
             .toList(),
         movedCount + later.movedCount,
         later.downIds,
-        later.downCount);
+        later.downCount,
+        later.releasedIds,
+        later.releasedCount);
+  }
+
+  ChangeImpact withReleased(List<String> ids) {
+    return new ChangeImpact(
+        movedIds,
+        movedCount,
+        downIds,
+        downCount,
+        ids.stream().limit(RestorationSimulator.MAX_LISTED_COUNT).toList(),
+        ids.size());
   }
 
   void writeResponse(LoadTopologyResponse.Builder response) {
@@ -43,6 +64,8 @@ public record ChangeImpact(
         .addAllMovedIds(movedIds)
         .setMovedCount(movedCount)
         .addAllDownIds(downIds)
-        .setDownCount(downCount);
+        .setDownCount(downCount)
+        .addAllReleasedIds(releasedIds)
+        .setReleasedCount(releasedCount);
   }
 }

@@ -33,6 +33,12 @@ final class DetourPlanner {
    */
   private static final int MAX_BATCH_HOP_COUNT = 200_000;
 
+  /** More would not commit within the timeout of a change. It allows 400,000 detours of 4 hops. */
+  private static final int MAX_TOTAL_HOP_COUNT = 8_000_000;
+
+  /** A plan without batches must fit one peer message. */
+  private static final int MAX_PLAN_BYTES = 12 << 20;
+
   /** The fixed cost of a move, in hops. */
   private static final int HOPS_PER_MOVE = 16;
 
@@ -40,19 +46,31 @@ final class DetourPlanner {
   private static final int MAX_ENCODED_DOWN_COUNT = 50_000;
 
   private final PathPlanner planner;
+  private final long arrivalNanos;
   private final ReplicaState copy;
   private final MemoryBudget budget;
   private final BooleanSupplier isCancelled;
 
   private Result result = Result.EMPTY;
+  private List<Integer> degradedLinks = List.of();
+  private int totalHopCount;
   private boolean lacksCapacity;
 
   /** The first reservation that may have a detour over links of unknown state. */
   private @Nullable String uncertainId;
 
+  /**
+   * The ages of links end at {@code arrivalNanos}, as in a reserve. The load that the change's own
+   * batches cause would otherwise make them stale.
+   */
   DetourPlanner(
-      PathPlanner planner, ReplicaState copy, MemoryBudget budget, BooleanSupplier isCancelled) {
+      PathPlanner planner,
+      long arrivalNanos,
+      ReplicaState copy,
+      MemoryBudget budget,
+      BooleanSupplier isCancelled) {
     this.planner = planner;
+    this.arrivalNanos = arrivalNanos;
     this.copy = copy;
     this.budget = budget;
     this.isCancelled = isCancelled;
@@ -69,7 +87,10 @@ final class DetourPlanner {
             });
   }
 
-  /** Call it once. It plans nothing for a change that the state refuses for another reason. */
+  /**
+   * Call it once. It plans nothing for a change that the state refuses for another reason, and
+   * throws {@code INVALID_ARGUMENT} if there are too many detours.
+   */
   void planDetours(InventoryChange change) {
     InventoryChunk chunk =
         InventoryChunk.newBuilder()
@@ -84,10 +105,15 @@ final class DetourPlanner {
     Inventory base = copy.getInventory();
     var simulator = new RestorationSimulator(copy, budget, planner::getVerifiedMtuBytes);
     List<ReservationRecord> broken = simulator.applyChange(chunk);
+    degradedLinks =
+        RestorationSimulator.findDegradedLinks(base, simulator.getInventory()).stream()
+            .boxed()
+            .toList();
     PathPlanner changed = planner.assumeChange(base, simulator.getInventory());
     result =
         simulator.restoreRecords(
-            broken, (bookings, record) -> findRoutes(changed, bookings, record));
+            broken,
+            (bookings, record) -> findRoutes(changed.withAgesAt(arrivalNanos), bookings, record));
   }
 
   ChangeImpact getImpact() {
@@ -121,7 +147,11 @@ final class DetourPlanner {
     result.downRecords().stream()
         .limit(MAX_ENCODED_DOWN_COUNT)
         .forEach(record -> plan.addDetours(startDetour(record)));
-    return plan.build();
+    DetourPlan encoded = plan.build();
+    if (encoded.getSerializedSize() > MAX_PLAN_BYTES) {
+      throw createSizeError((MAX_PLAN_BYTES >> 20) + " MiB");
+    }
+    return encoded;
   }
 
   /** Returns the moves in batches, or none if they are few enough to be decided with the change. */
@@ -130,12 +160,10 @@ final class DetourPlanner {
     int hopCount = MAX_BATCH_HOP_COUNT;
     for (Move move : result.moves()) {
       if (hopCount >= MAX_BATCH_HOP_COUNT) {
-        batches.add(DetourPlan.newBuilder().setIsBatch(true));
+        batches.add(DetourPlan.newBuilder().setIsBatch(true).addAllDegradedLinks(degradedLinks));
         hopCount = 0;
       }
-      hopCount +=
-          move.record().demand().getDirectionCount()
-              * (HOPS_PER_MOVE + move.route().getLinksCount());
+      hopCount += countHops(move.record(), move.route());
       batches
           .getLast()
           .addDetours(
@@ -146,6 +174,16 @@ final class DetourPlanner {
     return batches.size() > 1
         ? batches.stream().map(DetourPlan.Builder::build).toList()
         : List.of();
+  }
+
+  private static int countHops(ReservationRecord record, Route route) {
+    return record.demand().getDirectionCount() * (HOPS_PER_MOVE + route.getLinksCount());
+  }
+
+  private static ApiException createSizeError(String limit) {
+    return new ApiException(
+        Reason.INVALID_ARGUMENT,
+        "the detours of this change exceed %s; drain the link or switch first".formatted(limit));
   }
 
   private static DetourPlan.Detour.Builder startDetour(ReservationRecord record) {
@@ -168,6 +206,13 @@ final class DetourPlanner {
           lacksCapacity
               || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null
               || (search.excludedFull() && changed.findBlockingLinks(bookings, record).length > 0);
+    } else {
+      totalHopCount += countHops(record, search.candidates().getFirst());
+      if (totalHopCount > MAX_TOTAL_HOP_COUNT) {
+        throw createSizeError(
+            "%d hops, counting %d more for each path"
+                .formatted(MAX_TOTAL_HOP_COUNT, HOPS_PER_MOVE));
+      }
     }
     return search.candidates();
   }

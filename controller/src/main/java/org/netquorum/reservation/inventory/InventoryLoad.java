@@ -28,6 +28,7 @@ final class InventoryLoad {
   boolean isDryRun;
   boolean isForced;
   boolean isFenceOnly;
+  long startNanos;
   long deadlineNanos;
   long requestKey;
   LongList writtenKeys = LongList.of();
@@ -37,6 +38,10 @@ final class InventoryLoad {
 
   Inventory base = Inventory.EMPTY;
   List<Integer> removedLinks = List.of();
+  boolean releasesReservations;
+
+  /** The reservations that the applied change has released, or that a dry run would. */
+  List<String> releasedIds = List.of();
 
   /** The batches of moves that are still to be proposed, or the one plan of the change. */
   final ArrayDeque<DetourPlan> detourPlans = new ArrayDeque<>();

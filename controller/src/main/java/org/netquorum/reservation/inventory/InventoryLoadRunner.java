@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationLog;
@@ -60,6 +61,7 @@ final class InventoryLoadRunner {
   private final Executor backgroundPool;
   private final RandomGenerator random;
   private final MoveTracker moveTracker;
+  private final ReleaseTracker releaseTracker;
   private @Nullable InventoryLoad current;
 
   /** {@code hasAbandonedPath} selects the directed links whose paths a removal waits for. */
@@ -82,6 +84,9 @@ final class InventoryLoadRunner {
     this.random = random;
     moveTracker = new MoveTracker(state);
     state.addListener(moveTracker);
+    releaseTracker =
+        new ReleaseTracker(state, () -> current != null && current.releasesReservations);
+    state.addListener(releaseTracker);
     scheduler.repeat(1_000_000_000L, this::expireLoad);
   }
 
@@ -105,7 +110,8 @@ final class InventoryLoadRunner {
       return;
     }
     current = load;
-    load.deadlineNanos = scheduler.getNanos() + LOAD_TIMEOUT_NANOS;
+    load.startNanos = scheduler.getNanos();
+    load.deadlineNanos = load.startNanos + LOAD_TIMEOUT_NANOS;
     load.reply.whenCompleteAsync(
         (_, _) -> current = load.equals(current) ? null : current, scheduler);
     startAttempt(load);
@@ -130,6 +136,7 @@ final class InventoryLoadRunner {
   private void startAttempt(InventoryLoad load) {
     load.awaitedChunk = null;
     load.detourPlans.clear();
+    load.releasedIds = List.of();
     if (!tryCountAttempt(load)) {
       return;
     }
@@ -182,6 +189,13 @@ final class InventoryLoadRunner {
       }
       return;
     }
+    load.releasesReservations = change.getReleasesReservations();
+    if (load.isDryRun
+        && load.releasesReservations
+        && state.findRefusal(change.toBuilder().clearReleasesReservations().build())
+            instanceof InventoryRefusal.SwitchInUse(List<ReservationRecord> records)) {
+      load.releasedIds = records.stream().map(ReservationRecord::id).toList();
+    }
     InventoryRefusal refusal = load.isDryRun ? state.findRefusal(change) : null;
     if (refusal != null) {
       handleRefusal(load, refusal, log.getAppliedIndex());
@@ -198,7 +212,12 @@ final class InventoryLoadRunner {
     boolean isRemoval = change.getRemovedLinksCount() > 0;
     long index = log.getAppliedIndex();
     var detours =
-        new DetourPlanner(planner, state.copyState(), stateLimit.getBudget(), load.reply::isDone);
+        new DetourPlanner(
+            planner,
+            load.startNanos,
+            state.copyState(),
+            stateLimit.getBudget(),
+            load.reply::isDone);
     boolean mayUseBatches =
         state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION
             && load.batchImpact.movedCount() > load.movedCountBeforeBatches;
@@ -213,7 +232,7 @@ final class InventoryLoadRunner {
         .whenCompleteAsync(
             (plans, failure) -> {
               if (failure != null) {
-                load.fail(failure);
+                load.fail(Objects.requireNonNullElse(failure.getCause(), failure));
                 return;
               }
               // The dry run of a removal lists what that of a load would refuse.
@@ -422,6 +441,7 @@ final class InventoryLoadRunner {
 
   private void completeAfterMoves(InventoryLoad load, ChangeImpact impact) {
     Inventory inventory = state.getInventory();
+    load.releasedIds = releaseTracker.getCurrentIds();
     moveTracker.awaitMoves(
         load.base,
         impact.movedCount(),
@@ -459,7 +479,10 @@ final class InventoryLoadRunner {
         inventory.getLogIndex(),
         () ->
             load.reply.complete(
-                new InventoryUpdate(load.base, inventory, load.batchImpact.addLater(impact))));
+                new InventoryUpdate(
+                    load.base,
+                    inventory,
+                    load.batchImpact.addLater(impact.withReleased(load.releasedIds)))));
   }
 
   private void replyWhenVisible(InventoryLoad load, long index, Runnable action) {
