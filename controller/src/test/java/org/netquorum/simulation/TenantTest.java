@@ -23,6 +23,7 @@ import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
@@ -105,6 +106,25 @@ class TenantTest extends ThreeRouteFixture {
         Reason.PERMISSION_DENIED, "older than", createRequest("r", 10, 9000).toBuilder());
     useTenant(Grant.DEFAULT_TENANT);
     release("green:r");
+  }
+
+  @Test
+  void tenantKeepsButDoesNotGainAnEndpointAtARemovedSwitch() {
+    Tenant.Builder tenant = Tenant.newBuilder().setName("red");
+    tenant.addEndpointsBuilder().setSwitch("z").setPort(50);
+    putTenant(tenant);
+    call(
+        InventoryServiceGrpc.getRemoveSwitchMethod(),
+        RemoveSwitchRequest.newBuilder().setId("z").build());
+
+    Tenant stored = call(TenantServiceGrpc.getPutTenantMethod(), tenant.setMaxMbps(200).build());
+    assertEquals(200, stored.getMaxMbps());
+    assertEquals(tenant.getEndpointsList(), stored.getEndpointsList());
+    assertCallRefused(
+        Reason.INVALID_ARGUMENT,
+        "not in the inventory",
+        TenantServiceGrpc.getPutTenantMethod(),
+        tenant.setName("blue").build());
   }
 
   @Test

@@ -23,6 +23,7 @@ final class Element {
   private final Path file;
   private final int line;
   private final int column;
+  private final boolean hasExactText;
   private final Map<Attribute, String> values = new EnumMap<>(Attribute.class);
   private final List<Field> otherFields = new ArrayList<>(2);
   private final List<Field> labelFields = new ArrayList<>(0);
@@ -32,6 +33,12 @@ final class Element {
   record Field(String key, String value) {}
 
   Element(Path file, int line, int column) {
+    this(file, line, column, /* hasExactText= */ false);
+  }
+
+  /** With {@code hasExactText}, a string keeps its outer spaces, and "NaN" is a value. */
+  Element(Path file, int line, int column, boolean hasExactText) {
+    this.hasExactText = hasExactText;
     this.file = file;
     this.line = line;
     this.column = column;
@@ -43,13 +50,16 @@ final class Element {
    * @param isNumeric whether the file types the value as a number, and not as a string
    */
   void addValue(String key, @Nullable String value, boolean isNumeric) throws InvalidFileException {
-    if (value == null || value.isBlank() || (isNumeric && isNotANumber(value))) {
+    if (value == null || (isNumeric && isNotANumber(value))) {
       return;
     }
-    Field field = new Field(key, value.strip());
+    Field field = new Field(key, hasExactText ? value : value.strip());
+    if (field.value().isEmpty()) {
+      return;
+    }
     Attribute attribute = Attribute.find(key);
     if (attribute == null) {
-      if (!isNotANumber(field.value())) {
+      if (hasExactText || !isNotANumber(field.value())) {
         otherFields.add(field);
       }
       return;
@@ -149,12 +159,18 @@ final class Element {
   }
 
   /** Returns 0 if the attribute is absent. */
-  int findPositiveInteger(Attribute attribute) throws InvalidFileException {
-    return findInteger(attribute, 1).orElse(0);
+  int findPort(Attribute attribute) throws InvalidFileException {
+    return findInteger(attribute, 1, InventoryAttributes.MAX_PORT).orElse(0);
   }
 
   OptionalInt findInteger(Attribute attribute, int minimum) throws InvalidFileException {
-    BigDecimal number = findNumber(attribute, minimum, Integer.MAX_VALUE);
+    return findInteger(attribute, minimum, Integer.MAX_VALUE);
+  }
+
+  /** A result above {@link Integer#MAX_VALUE} is unsigned. */
+  private OptionalInt findInteger(Attribute attribute, int minimum, long maximum)
+      throws InvalidFileException {
+    BigDecimal number = findNumber(attribute, minimum, maximum);
     if (number != null && !isInteger(number)) {
       throw createValueException(attribute, "must be an integer");
     }

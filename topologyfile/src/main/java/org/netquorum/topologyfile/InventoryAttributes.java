@@ -19,7 +19,7 @@ import org.netquorum.topologyfile.Element.Field;
  * A list is a JSON list, a repeated GML key, or text with commas.
  */
 final class InventoryAttributes {
-  private static final long MAX_PORT = 0xffffff00L;
+  static final long MAX_PORT = 0xffffff00L;
   private static final Set<String> LIST_NAMES = Set.of("accessports", "riskgroups", "clear");
   private static final Pattern BRACKETED_TEXT = Pattern.compile("[\\[({].+[\\])}]", Pattern.DOTALL);
 

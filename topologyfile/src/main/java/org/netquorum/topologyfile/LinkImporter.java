@@ -110,8 +110,8 @@ final class LinkImporter {
         Link.newBuilder()
             .setSource(isSwapped ? target : source)
             .setTarget(isSwapped ? source : target)
-            .setSourcePort(edge.findPositiveInteger(Attribute.SOURCE_PORT))
-            .setTargetPort(edge.findPositiveInteger(Attribute.TARGET_PORT));
+            .setSourcePort(edge.findPort(Attribute.SOURCE_PORT))
+            .setTargetPort(edge.findPort(Attribute.TARGET_PORT));
     if (link.getSourcePort() == 0 || link.getTargetPort() == 0) {
       edge.refuseUnreadField(PORT_KEY, "source_port or target_port");
     }

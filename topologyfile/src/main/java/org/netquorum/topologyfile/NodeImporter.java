@@ -193,17 +193,13 @@ final class NodeImporter {
           "may be decimal or hexadecimal; add the prefix 0x, or write a decimal dpid as a number and not as a string");
     }
     try {
-      long dpid =
-          hexadecimal
-              ? Long.parseUnsignedLong(digits, 16)
-              : Long.parseUnsignedLong(digits.replaceFirst("\\.0+$", ""));
-      if (dpid != 0) {
-        return dpid;
-      }
+      return hexadecimal
+          ? Long.parseUnsignedLong(digits, 16)
+          : Long.parseUnsignedLong(digits.replaceFirst("\\.0+$", ""));
     } catch (NumberFormatException e) {
-      // Reported below.
+      throw element.createValueException(
+          Attribute.DPID,
+          "must be a positive 64-bit integer or 0, in decimal or with the prefix 0x");
     }
-    throw element.createValueException(
-        Attribute.DPID, "must be a positive 64-bit integer, in decimal or with the prefix 0x");
   }
 }

@@ -19,6 +19,7 @@ final class NodeLinkParser {
   private final Path file;
   private final JsonParser parser;
   private boolean hasNetworkxLayout;
+  private boolean hasExactText;
 
   private NodeLinkParser(Path file, JsonParser parser) {
     this.file = file;
@@ -57,6 +58,7 @@ final class NodeLinkParser {
         }
         case "directed" -> directed = parseFlag(key);
         case "multigraph" -> isMultigraph = parseFlag(key);
+        case "exact_text" -> hasExactText = parseFlag(key);
         default -> {}
       }
       parser.skipChildren();
@@ -88,7 +90,8 @@ final class NodeLinkParser {
         throw createException("each element of " + listKey + " must be an object");
       }
       JsonLocation location = parser.currentTokenLocation();
-      Element element = new Element(file, location.getLineNr(), location.getColumnNr());
+      Element element =
+          new Element(file, location.getLineNr(), location.getColumnNr(), hasExactText);
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
         if (parser.nextToken().isStructStart() && Attribute.find(key) != null) {
           throw createException(key + " must be a string or a number");

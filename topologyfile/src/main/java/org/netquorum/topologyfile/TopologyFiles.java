@@ -83,6 +83,7 @@ public final class TopologyFiles {
               .withArrayIndenter(new DefaultIndenter("", "\n")));
       json.writeStartObject();
       json.writeBooleanField("directed", false);
+      json.writeBooleanField("exact_text", true);
       json.writeBooleanField("multigraph", true);
       json.writeArrayFieldStart("nodes");
       for (Node node : content.topology().getNodesList()) {

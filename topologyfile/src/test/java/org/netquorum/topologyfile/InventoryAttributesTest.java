@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,23 @@ class InventoryAttributesTest {
     assertExpected(file);
     TopologyFiles.write(file, directory.resolve("copy.json"));
     assertExpected(TopologyFiles.read(directory.resolve("copy.json")));
+  }
+
+  @Test
+  void everyValueThatTheApiAcceptsIsReadAsItWasWritten() throws IOException {
+    Topology expected =
+        TextFormat.parse(
+            """
+            nodes { id: 'a' dpid: 0 region: 'NaN' }
+            nodes { id: ' a ' dpid: 18446744073709551615 region: ' east' }
+            nodes { id: ' ' dpid: 3 region: 'NaN' }
+            links { source: 'a' target: ' a ' source_port: 2147483648 target_port: 4294967040
+                    capacity_mbps: 10 delay_us: 5 risk_groups: ['nan', ' duct', ' ', 'a,b'] }
+            """,
+            Topology.class);
+    Path file = directory.resolve("export.json");
+    TopologyFiles.write(new TopologyFile(expected, Map.of(), Map.of(), List.of()), file);
+    assertEquals(expected, TopologyFiles.read(file).topology());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.inventory;
 
 import java.util.Objects;
+import java.util.Set;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.state.InventoryFences;
@@ -26,8 +27,12 @@ final class TenantChanges {
   }
 
   static InventoryChange computeReplacement(Inventory base, Tenants tenants, StoredTenant tenant) {
+    StoredTenant previous = tenants.findTenant(tenant.getName());
+    // A removal keeps the endpoints at its switch, and a write must be able to repeat them.
+    Set<String> previousIds =
+        previous == null ? Set.of() : Set.copyOf(previous.getEndpointSwitchesList());
     for (String switchId : tenant.getEndpointSwitchesList()) {
-      if (base.findSwitch(switchId) < 0) {
+      if (base.findSwitch(switchId) < 0 && !previousIds.contains(switchId)) {
         throw Arguments.createError(
             "endpoints: switch \"" + switchId + "\" is not in the inventory");
       }
@@ -45,9 +50,7 @@ final class TenantChanges {
         MAX_ENDPOINT_COUNT);
     InventoryChange.Builder change =
         InventoryChange.newBuilder().setBaseRevision(base.getRevision());
-    return Objects.equals(tenant, tenants.findTenant(tenant.getName()))
-        ? change.build()
-        : change.addTenants(tenant).build();
+    return Objects.equals(tenant, previous) ? change.build() : change.addTenants(tenant).build();
   }
 
   static InventoryChange computeRemoval(Inventory base, Tenants tenants, String name) {
