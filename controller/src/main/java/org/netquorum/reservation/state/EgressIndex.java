@@ -20,6 +20,9 @@ final class EgressIndex {
   private static final int ANY_ETHERNET = -1;
   private static final int ANY_IPV4 = -2;
 
+  /** IPv4 traffic is counted under this key plus its VLAN id. */
+  private static final int FIRST_IPV4_VLAN = 1 << 16;
+
   /** Where one direction delivers. With {@code vlan} 0, its packets may have any tag. */
   private record Egress(int switchIndex, int port, int vlan, boolean isEthernet) {
     static @Nullable Egress of(Demand direction) {
@@ -60,9 +63,12 @@ final class EgressIndex {
         addCount(egress.switchIndex(), egress.port(), ANY_ETHERNET, sign);
       }
     } else if (record.hasMatch() && record.getEgressPort() != 0) {
+      int vlanKey = FIRST_IPV4_VLAN + Objects.requireNonNull(record.decodeMatch()).vlan();
+      addCount(record.getDestination(), record.getEgressPort(), vlanKey, sign);
       addCount(record.getDestination(), record.getEgressPort(), ANY_IPV4, sign);
       if (record.isBidirectional()) {
-        addCount(record.getSource(), record.getInPort(), ANY_IPV4, sign);
+        addCount(record.getSource(), record.getInPort(), vlanKey, sign);
+ addCount(record.getSource(), record.getInPort(), ANY_IPV4, sign);
       }
     }
   }
@@ -72,7 +78,7 @@ final class EgressIndex {
     ReservationRecord released = null;
     for (Demand direction : demand.listDirections()) {
       Egress egress = Egress.of(direction);
-      if (egress == null || !mayConflict(egress)) {
+      if (egress == null || !mayConflict(direction)) {
         continue;
       }
       BitSet slots = findSlotsOnPort(egress, store);
@@ -120,11 +126,16 @@ final class EgressIndex {
     return slots;
   }
 
-  private boolean mayConflict(Egress egress) {
-    return (egress.isEthernet() && isCounted(egress, ANY_IPV4))
-        || (egress.vlan() == 0
-            ? isCounted(egress, ANY_ETHERNET)
-            : isCounted(egress, egress.vlan()) || isCounted(egress, 0));
+  /** Reads no record. {@code direction} must have an egress port. */
+  boolean mayConflict(Demand direction) {
+    Egress egress = Objects.requireNonNull(Egress.of(direction));
+    return (egress.isEthernet() && hasOverlap(egress, ANY_IPV4, FIRST_IPV4_VLAN)) || hasOverlap(egress, ANY_ETHERNET, /* firstVlanKey= */ 0);
+  }
+
+  private boolean hasOverlap(Egress egress, int anyVlanKey, int firstVlanKey) {
+    return egress.vlan() == 0
+        ? isCounted(egress, anyVlanKey)
+        : isCounted(egress, firstVlanKey + egress.vlan()) || isCounted(egress, firstVlanKey);
   }
 
   private boolean isCounted(Egress egress, int vlanKey) {
