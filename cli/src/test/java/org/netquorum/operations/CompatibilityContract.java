@@ -12,7 +12,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +33,7 @@ import org.netquorum.api.ResizeRequest;
 import org.netquorum.backup.Backup;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.ConfigFile;
-import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.JsonFiles;
-import org.netquorum.emulator.ClusterFile;
-import org.netquorum.emulator.ClusterFile.ControllerEntry;
-import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.init.SwitchCredentials;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
@@ -407,24 +402,7 @@ abstract class CompatibilityContract {
     SwitchCredentials.issueSharedCertificate(clusterDirectory, clusterDirectory.resolve("switch"));
     JsonFiles.write(
         readFixture("contents.json").get("inventory"), clusterDirectory.resolve("topology.json"));
-    List<ControllerEntry> controllers = new ArrayList<>();
-    for (String id : ids) {
-      ControllerConfig config = ConfigFile.read(cluster.getConfigFile(id));
-      String openflowAddress = config.bindAddress() + ":" + config.getLocalMember().openflowPort();
-      controllers.add(
-          new ControllerEntry(id, "east", cluster.getUrl(id).toString(), openflowAddress, 0, null));
-    }
-    int controlPort = TestMembers.createMembers(1, "east").getFirst().apiPort();
-    new ClusterFile(
-            controllers,
-            List.of(new EmulatorEntry("e1", "127.0.0.1:" + controlPort, null, 0)),
-            "topology.json",
-            null,
-            null,
-            null,
-            "switch")
-        .write(clusterDirectory);
-    cluster.startProcess("e1", List.of(), "emulator", "--directory", clusterDirectory, "--id=e1");
+    cluster.startEmulator(ids, "switch", List.of());
   }
 
   private JsonNode getReply(String id, String path) throws Exception {

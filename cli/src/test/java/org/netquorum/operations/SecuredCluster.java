@@ -29,6 +29,10 @@ import org.netquorum.api.ClusterStatus;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
+import org.netquorum.emulator.ClusterFile;
+import org.netquorum.emulator.ClusterFile.ControllerEntry;
+import org.netquorum.emulator.ClusterFile.EmulatorEntry;
+import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
 /** Controllers with TLS and tokens, which {@code init} creates and {@code controller} runs. */
@@ -95,6 +99,31 @@ final class SecuredCluster implements AutoCloseable {
   void startProcess(String name, List<String> prefix, Object... arguments) throws IOException {
     processesByName.put(
         name, TestCluster.startProcess(directory.resolve(name + ".log"), prefix, arguments));
+  }
+
+  /**
+   * Starts e1 with the switches of {@code topology.json}, which dial the controllers {@code ids}.
+   */
+  void startEmulator(List<String> ids, String switchDirectory, List<String> prefix)
+      throws IOException {
+    List<ControllerEntry> controllers = new ArrayList<>();
+    for (String id : ids) {
+      ControllerConfig config = ConfigFile.read(getConfigFile(id));
+      String openflowAddress = config.bindAddress() + ":" + config.getLocalMember().openflowPort();
+      controllers.add(
+          new ControllerEntry(id, "east", getUrl(id).toString(), openflowAddress, 0, null));
+    }
+    int controlPort = TestMembers.createMembers(1, "east").getFirst().apiPort();
+    new ClusterFile(
+            controllers,
+            List.of(new EmulatorEntry("e1", "127.0.0.1:" + controlPort, null, 0)),
+            "topology.json",
+            null,
+            null,
+            null,
+            switchDirectory)
+        .write(directory);
+    startProcess("e1", prefix, "emulator", "--directory", directory, "--id=e1");
   }
 
   void killProcesses(List<String> names) {

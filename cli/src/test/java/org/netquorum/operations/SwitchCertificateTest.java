@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.netquorum.operations.CommandResult.runCommand;
 import static org.netquorum.operations.Polling.waitUntil;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,9 +14,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.client.NetquorumClient;
-import org.netquorum.emulator.ClusterFile;
-import org.netquorum.emulator.ClusterFile.ControllerEntry;
-import org.netquorum.emulator.ClusterFile.EmulatorEntry;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 
@@ -38,7 +34,7 @@ class SwitchCertificateTest {
       cluster.runCommand("c1", cluster.operatorToken, "topology", "load", topology).assertSuccess();
       NetquorumClient client = cluster.connect("c1", cluster.operatorToken);
 
-      startEmulator(cluster, members.getFirst(), "stolen");
+      cluster.startEmulator(List.of("c1"), "stolen", List.of());
       waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 2);
       for (int dpid = 3; dpid <= 5; dpid++) {
         waitUntilLogged("\"CN=switch 1,O=netquorum\" does not name dpid " + dpid);
@@ -54,14 +50,14 @@ class SwitchCertificateTest {
 
       cluster.killProcesses(List.of("e1"));
       issueCertificate("renewed", "1,2,3");
-      startEmulator(cluster, members.getFirst(), "renewed");
+      cluster.startEmulator(List.of("c1"), "renewed", List.of());
       waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 3);
 
       cluster.killProcesses(List.of("e1"));
       runIssue("shared").assertFailure("exactly one of --dpid and --any-dpid");
       runIssue("shared", "--any-dpid", "--dpid=1").assertFailure("exactly one of");
       runIssue("shared", "--any-dpid").assertSuccess();
-      startEmulator(cluster, members.getFirst(), "shared");
+      cluster.startEmulator(List.of("c1"), "shared", List.of());
       waitUntil(client::getStatus, status -> status.getReconciledSwitchCount() == 5);
 
       revokeCertificate("renewed/authority.pem").assertFailure("not of a switch");
@@ -88,23 +84,5 @@ class SwitchCertificateTest {
 
   private void waitUntilLogged(String text) throws Exception {
     waitUntil(() -> Files.readString(directory.resolve("c1.log")), log -> log.contains(text));
-  }
-
-  private void startEmulator(SecuredCluster cluster, Member member, String switchDirectory)
-      throws IOException {
-    String openflowAddress = member.host() + ":" + member.openflowPort();
-    int controlPort = TestMembers.createMembers(1, "east").getFirst().apiPort();
-    new ClusterFile(
-            List.of(
-                new ControllerEntry(
-                    "c1", "east", cluster.getUrl("c1").toString(), openflowAddress, 0, null)),
-            List.of(new EmulatorEntry("e1", "127.0.0.1:" + controlPort, null, 0)),
-            "topology.json",
-            null,
-            null,
-            null,
-            switchDirectory)
-        .write(directory);
-    cluster.startProcess("e1", List.of(), "emulator", "--directory", directory, "--id=e1");
   }
 }

@@ -9,11 +9,9 @@ import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Topology;
-import org.netquorum.model.Grant;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationLog;
@@ -33,8 +31,7 @@ import org.netquorum.runtime.WriteFence;
 public final class InventoryLoader implements DecisionListener {
   private final ReservationLog log;
   private final ReservationStateMachine state;
-  private final PathPlanner planner;
-  private final Executor backgroundPool;
+
   private final InventoryLoadRunner runner;
 
   /** {@code hasAbandonedPath} selects the directed links whose paths a removal waits for. */
@@ -49,8 +46,7 @@ public final class InventoryLoader implements DecisionListener {
       RandomGenerator random) {
     this.log = log;
     this.state = state;
-    this.planner = planner;
-    this.backgroundPool = backgroundPool;
+
     runner =
         new InventoryLoadRunner(
             log, state, stateLimit, planner, hasAbandonedPath, scheduler, backgroundPool, random);
@@ -154,20 +150,6 @@ public final class InventoryLoader implements DecisionListener {
             reply),
         /* isDryRun= */ false,
         /* isForced= */ false);
-  }
-
-  /** Reads the drains, linearizably. */
-  public CompletableFuture<ListDrainsResponse> listDrains(Grant grant) {
-    CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
-    log.readState(
-        reply,
-        () -> {
-          DrainProgress progress = new DrainProgress(state);
-          log.runWhenVisibleInBothClasses(
-              log.getAppliedIndex(), reply, () -> reply.complete(progress));
-        });
-    return reply.thenApplyAsync(
-        progress -> progress.encodeResponse(planner, grant), backgroundPool);
   }
 
   @Override

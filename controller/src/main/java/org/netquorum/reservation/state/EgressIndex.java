@@ -68,7 +68,7 @@ final class EgressIndex {
       addCount(record.getDestination(), record.getEgressPort(), ANY_IPV4, sign);
       if (record.isBidirectional()) {
         addCount(record.getSource(), record.getInPort(), vlanKey, sign);
- addCount(record.getSource(), record.getInPort(), ANY_IPV4, sign);
+        addCount(record.getSource(), record.getInPort(), ANY_IPV4, sign);
       }
     }
   }
@@ -129,7 +129,8 @@ final class EgressIndex {
   /** Reads no record. {@code direction} must have an egress port. */
   boolean mayConflict(Demand direction) {
     Egress egress = Objects.requireNonNull(Egress.of(direction));
-    return (egress.isEthernet() && hasOverlap(egress, ANY_IPV4, FIRST_IPV4_VLAN)) || hasOverlap(egress, ANY_ETHERNET, /* firstVlanKey= */ 0);
+    return (egress.isEthernet() && hasOverlap(egress, ANY_IPV4, FIRST_IPV4_VLAN))
+        || hasOverlap(egress, ANY_ETHERNET, /* firstVlanKey= */ 0);
   }
 
   private boolean hasOverlap(Egress egress, int anyVlanKey, int firstVlanKey) {
