@@ -13,7 +13,7 @@ public final class Drains {
   /** The port number that stands for a whole switch. */
   public static final int WHOLE_SWITCH = 0;
 
-  /** A drained switch, or a port whose link, present or future, is drained. */
+  /** A drained switch, or the port that stores the drain of a link, which may be removed. */
   public record Element(int switchIndex, int port) {}
 
   private final Inventory inventory;

@@ -60,7 +60,7 @@ public final class InventoryLoader implements DecisionListener {
             fence,
             () -> Hashing.murmur3_128().hashBytes(topology.toByteArray()).asLong(),
             _ -> WrittenElements.collectTopology(topology),
-            base -> TopologyMerger.computeChange(base, topology, memberRegions),
+            base -> DrainCarryover.adjustChange(base, TopologyMerger.computeChange(base, topology, memberRegions)),
             reply);
     runner.startLoad(load, topology.getDryRun(), topology.getForce());
   }
