@@ -53,11 +53,11 @@ final class InventoryErrors {
                       inventory.getSwitch(direction.switchIndex()).id(),
                       state.getBookings().getAccessPorts().getBookedMbps(direction),
                       formatIds(findRecordsOnPort(state, direction))));
-      case InventoryRefusal.ReleaseUnconfirmed(int link, long capacityMbps) ->
+      case InventoryRefusal.ReleaseUnconfirmed(InventoryRefusal cause, var _) ->
           new ApiException(
               Reason.OVERLOADED,
-              "capacity_mbps %d of the link %s may suffice once a source switch has confirmed a release; retry later"
-                  .formatted(capacityMbps, TopologyMerger.describeLink(inventory, link)));
+              "the change may succeed once a source switch has confirmed a release; retry later (%s)"
+                  .formatted(createError(cause, state).getMessage()));
       case InventoryRefusal.TenantInUse(String name, int reservationCount) ->
           Arguments.createError(
               "tenant \"%s\" has a reservation_count of %d; release its reservations first"

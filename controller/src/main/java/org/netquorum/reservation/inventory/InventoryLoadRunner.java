@@ -429,7 +429,7 @@ final class InventoryLoadRunner {
           if (load.reply.isDone()) {
             return;
           }
-          if (state.getBookings().getBookedMbps(refusal.directedLink()) <= refusal.capacityMbps()) {
+          if (refusal.hasEnded().test(state.getState())) {
             startAttempt(load);
           } else if (scheduler.getNanos() < deadlineNanos) {
             awaitConfirmation(load, refusal, deadlineNanos);

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.state;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.AccessPortBookings.PortDirection;
@@ -25,8 +26,9 @@ public sealed interface InventoryRefusal {
   record AccessPortOverbooked(PortDirection direction, long capacityMbps)
       implements InventoryRefusal {}
 
-  /** The bookings would fit {@code capacityMbps} after confirmations that writes are awaiting. */
-  record ReleaseUnconfirmed(int directedLink, long capacityMbps) implements InventoryRefusal {}
+  /** Confirmations that writes are awaiting may end {@code cause}, which {@code hasEnded} tests. */
+  record ReleaseUnconfirmed(InventoryRefusal cause, Predicate<ReplicaState> hasEnded)
+      implements InventoryRefusal {}
 
   /** An added link would use the egress port of {@code record}. */
   record EgressPortInUse(ReservationRecord record, int switchIndex, int port)

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
@@ -19,6 +21,9 @@ import org.netquorum.reservation.wire.InventoryChange;
  * (journal/inventory-removal.md).
  */
 final class InventoryRules {
+  /** Bounds what one path books in one table: its own rule, and those of two segments. */
+  private static final int MAX_ENTRIES_PER_PATH = 3;
+
   private final ReplicaState state;
   private final Inventory base;
   private final Inventory inventory;
@@ -68,15 +73,21 @@ final class InventoryRules {
             || !hasAwaitedRelease(link)) {
           return new InventoryRefusal.Overbooked(link);
         }
+        long capacityMbps = inventory.getCapacityMbps(link);
         unconfirmed =
-            new InventoryRefusal.ReleaseUnconfirmed(link, inventory.getCapacityMbps(link));
+            new InventoryRefusal.ReleaseUnconfirmed(
+                new InventoryRefusal.Overbooked(link),
+                later -> later.getBookings().getBookedMbps(link) <= capacityMbps);
       }
       if (isAdded(link)) {
         linkedSwitches.set(inventory.getSource(link));
         for (int previous : findPredecessors(link)) {
           // The rules of both links would match on the same port.
           if (RemovedLinkPorts.isBooked(bookings, previous)) {
-            return new InventoryRefusal.PortInUse(previous);
+            return checkConfirmation(
+                new InventoryRefusal.PortInUse(previous),
+                hasAwaitedRelease(previous) || hasAwaitedRelease(previous ^ 1),
+                later -> !RemovedLinkPorts.isBooked(later.getBookings(), previous));
           }
         }
       }
@@ -90,6 +101,29 @@ final class InventoryRules {
     return isFound.get();
   }
 
+  /** Returns {@code refusal}, as a temporary one if {@code mayEnd}. */
+  private static InventoryRefusal checkConfirmation(
+      InventoryRefusal refusal, boolean mayEnd, Predicate<ReplicaState> hasEnded) {
+    return mayEnd ? new InventoryRefusal.ReleaseUnconfirmed(refusal, hasEnded) : refusal;
+  }
+
+  private static boolean isReleaseAwaited(EncodedRecord record) {
+    return record.getAwaitedRevision() != 0 && record.hasRetiringBandwidth();
+  }
+
+  /** Returns the records at or across the switch that a write awaits and that will free bookings. */
+  private List<ReservationRecord> findAwaitedReleases(int switchIndex) {
+    BitSet slots = state.store.findEndpointSlots(List.of(switchIndex));
+    if (switchIndex < base.getSwitchCount()) {
+      state.forEachRetiringRecord(
+          IntSet.of(base.getAllOutgoingLinks(switchIndex)), record -> slots.set(record.getSlot()));
+    }
+    return slots.stream()
+        .filter(slot -> isReleaseAwaited(Objects.requireNonNull(state.viewRecord(slot))))
+        .mapToObj(slot -> Objects.requireNonNull(state.getRecord(slot)))
+        .toList();
+  }
+
   private @Nullable InventoryRefusal checkEgressPorts() {
     BitSet slots = new BitSet();
     linkedSwitches.stream()
@@ -101,8 +135,12 @@ final class InventoryRules {
       EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
       int link = record.hasMatch() ? record.decodeDemand().findAccessPortOnLink(inventory) : -1;
       if (link >= 0 && isAdded(link)) {
-        return new InventoryRefusal.EgressPortInUse(
-            record.decode(), inventory.getSource(link), inventory.getSourcePort(link));
+        ReservationRecord holder = record.decode();
+        return checkConfirmation(
+            new InventoryRefusal.EgressPortInUse(
+                holder, inventory.getSource(link), inventory.getSourcePort(link)),
+            holder.phase() == Phase.RELEASED && isReleaseAwaited(record),
+            later -> later.store.findReleasedRecord(holder.revision()) == null);
       }
     }
     return null;
@@ -130,7 +168,19 @@ final class InventoryRules {
       int bookedCount = bookings.getTables().getBookedCount(switchIndex, kind);
       if (bookedCount > limit) {
         String switchId = inventory.getSwitch(switchIndex).id();
-        return new InventoryRefusal.TableOverbooked(switchId, kind, limit, bookedCount);
+        int excessCount = bookedCount - limit;
+        int pathCount =
+            findAwaitedReleases(switchIndex).stream()
+                .flatMap(record -> record.legs().stream())
+                .mapToInt(leg -> leg.paths().size())
+                .sum();
+        ToIntFunction<ReplicaState> countEntries =
+            counted -> counted.getBookings().getTables().getBookedCount(switchIndex, kind);
+        int maxCount = pathCount == 0 ? 0 : countEntries.applyAsInt(state) - excessCount;
+        return checkConfirmation(
+            new InventoryRefusal.TableOverbooked(switchId, kind, limit, bookedCount),
+            excessCount <= MAX_ENTRIES_PER_PATH * pathCount,
+            later -> countEntries.applyAsInt(later) <= maxCount);
       }
     }
     return null;
@@ -142,7 +192,15 @@ final class InventoryRules {
         var direction = new PortDirection(switchIndex, port, isInbound);
         long capacityMbps = direction.getCapacityMbps(inventory);
         if (bookings.getAccessPorts().getBookedMbps(direction) > capacityMbps) {
-          return new InventoryRefusal.AccessPortOverbooked(direction, capacityMbps);
+          return checkConfirmation(
+              new InventoryRefusal.AccessPortOverbooked(direction, capacityMbps),
+              bookings.getAccessPorts().getReservedMbps(direction) <= capacityMbps
+                  && findAwaitedReleases(switchIndex).stream()
+                      .map(record -> record.demand().match())
+                      .anyMatch(match ->
+                          match != null && (match.inPort() == port || match.egressPort() == port)),
+              later ->
+                  later.getBookings().getAccessPorts().getBookedMbps(direction) <= capacityMbps);
         }
       }
     }
