@@ -11,7 +11,9 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 
-/** Loads that conflict only with a reservation whose release awaits its confirmation (MINOR-733). */
+/**
+ * Loads that conflict only with a reservation whose release awaits its confirmation (MINOR-733).
+ */
 class PendingReleaseLoadTest {
   enum Conflict {
     ACCESS_PORT(Reason.NO_CAPACITY),

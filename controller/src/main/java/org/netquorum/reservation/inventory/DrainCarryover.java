@@ -16,8 +16,8 @@ import org.netquorum.reservation.wire.InventoryChange;
 
 /**
  * Keeps each drain with its link across a load, although it is stored at one port. A link is
- * identified by the ids and ports of its ends. Its drain returns with a removed switch, and ends when
- * another link takes the port.
+ * identified by the ids and ports of its ends. Its drain returns with a removed switch, and ends
+ * when another link takes the port.
  */
 final class DrainCarryover {
   private final Inventory base;

@@ -60,7 +60,9 @@ public final class InventoryLoader implements DecisionListener {
             fence,
             () -> Hashing.murmur3_128().hashBytes(topology.toByteArray()).asLong(),
             _ -> WrittenElements.collectTopology(topology),
-            base -> DrainCarryover.adjustChange(base, TopologyMerger.computeChange(base, topology, memberRegions)),
+            base ->
+                DrainCarryover.adjustChange(
+                    base, TopologyMerger.computeChange(base, topology, memberRegions)),
             reply);
     runner.startLoad(load, topology.getDryRun(), topology.getForce());
   }

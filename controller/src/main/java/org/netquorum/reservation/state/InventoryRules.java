@@ -111,7 +111,9 @@ final class InventoryRules {
     return record.getAwaitedRevision() != 0 && record.hasRetiringBandwidth();
   }
 
-  /** Returns the records at or across the switch that a write awaits and that will free bookings. */
+  /**
+   * Returns the records at or across the switch that a write awaits and that will free bookings.
+   */
   private List<ReservationRecord> findAwaitedReleases(int switchIndex) {
     BitSet slots = state.store.findEndpointSlots(List.of(switchIndex));
     if (switchIndex < base.getSwitchCount()) {
