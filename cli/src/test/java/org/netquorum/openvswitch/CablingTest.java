@@ -196,7 +196,7 @@ class CablingTest {
             "dpid-0000000000000001:1 dpid-0000000000000002:1",
             "dpid-0000000000000001:2 dpid-0000000000000002:2"),
         formatLinks(discovered));
-    assertEquals(10_000, discovered.getLinks(0).getCapacityMbps());
+    assertEquals(5210, discovered.getLinks(0).getCapacityMbps());
     assertEquals(List.of(), discovered.getSkippedSwitchesList());
     waitUntil(() -> runScript(listing), rules::equals);
     assertEquals(0, client.getInventory().getNodesCount());

@@ -37,7 +37,7 @@ public interface LinkStateTable {
     return false;
   }
 
-  /** Returns the largest of {@link ProbeResult#MTUS_BYTES} that the last reports confirm. */
+  /** Returns the largest of {@link PathOverhead#MTUS_BYTES} that the last reports confirm. */
   default int getVerifiedMtuBytes(int directedLink) {
     return ProbeResult.FULLY_VERIFIED.mtuBytes();
   }

@@ -1,16 +1,19 @@
 package org.netquorum.model;
 
+import org.netquorum.model.DemandOptions.Payload;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * What the probes that leave one end of a link have shown.
  *
- * @param mtuBytes the largest of {@link #MTUS_BYTES} at which a probe has returned
+ * @param mtuBytes the largest of {@link PathOverhead#MTUS_BYTES} at which a probe has returned
  */
 public record ProbeResult(ProbeResult.State state, int mtuBytes) {
-  /** In descending order: for an Ethernet payload, for three labels, and none. */
-  public static final List<Integer> MTUS_BYTES = List.of(1526, 1512, 0);
+  /** By {@link #getMtuClass}: the MTU of a result without an MTU code. */
+  private static final List<Integer> CLASS_MTUS_BYTES =
+      List.of(PathOverhead.MAX_MTU_BYTES, PathOverhead.getRequiredMtuBytes(Payload.IPV4, true), 0);
 
   /** The order is part of the feeds' format. */
   public enum State {
@@ -28,24 +31,47 @@ public record ProbeResult(ProbeResult.State state, int mtuBytes) {
     MISCABLED
   }
 
-  /** Indexed by {@link #getCode}. */
-  public static final List<ProbeResult> VALUES =
-      Arrays.stream(State.values())
-          .flatMap(state -> MTUS_BYTES.stream().map(mtuBytes -> new ProbeResult(state, mtuBytes)))
-          .toList();
-
-  /** The result of a healthy link, whose code is 0. */
-  public static final ProbeResult FULLY_VERIFIED = VALUES.getFirst();
+  /** The result of a healthy link, whose codes are 0. */
+  public static final ProbeResult FULLY_VERIFIED =
+      new ProbeResult(State.VERIFIED, PathOverhead.MAX_MTU_BYTES);
 
   public static final ProbeResult UNPREPARED = new ProbeResult(State.UNPREPARED, 0);
 
+  /** By {@link #getCode}, and then by {@link #getMtuCode}. */
+  private static final ProbeResult[][] VALUES =
+      Arrays.stream(State.values())
+          .flatMap(state ->
+              CLASS_MTUS_BYTES.stream()
+                  .map(classMtuBytes ->
+                      Stream.concat(Stream.of(classMtuBytes), PathOverhead.MTUS_BYTES.stream())
+                          .map(mtuBytes -> new ProbeResult(state, mtuBytes))
+                          .toArray(ProbeResult[]::new)))
+          .toArray(ProbeResult[][]::new);
+
+  /** Returns the state and the class of the MTU, which is all that release 0.4.0 reads. */
   public byte getCode() {
-    int mtuIndex = mtuBytes == 0 ? 2 : mtuBytes == 1512 ? 1 : 0;
-    return (byte) (state.ordinal() * MTUS_BYTES.size() + mtuIndex);
+    return (byte) (state.ordinal() * CLASS_MTUS_BYTES.size() + getMtuClass());
   }
 
-  /** Returns {@link #UNPREPARED} for an unknown {@code code}. */
-  public static ProbeResult decode(byte code) {
-    return code >= 0 && code < VALUES.size() ? VALUES.get(code) : UNPREPARED;
+  /** Returns 0 if {@link #getCode} implies the MTU. */
+  public byte getMtuCode() {
+    return (byte) (mtuBytes == CLASS_MTUS_BYTES.get(getMtuClass()) ? 0 : 1 + getMtuIndex());
+  }
+
+  /** Returns the index of the MTU in {@link PathOverhead#MTUS_BYTES}. */
+  public int getMtuIndex() {
+    return mtuBytes == PathOverhead.MAX_MTU_BYTES ? 0 : PathOverhead.MTUS_BYTES.indexOf(mtuBytes);
+  }
+
+  /** Returns 0 if the link carries standard packets in segments, 1 if only IPv4, and else 2. */
+  public int getMtuClass() {
+    return mtuBytes >= PathOverhead.STANDARD_MTU_BYTES ? 0 : mtuBytes >= CLASS_MTUS_BYTES.get(1) ? 1 : 2;
+  }
+
+  /** Returns {@link #UNPREPARED} for unknown codes. */
+  public static ProbeResult decode(byte code, byte mtuCode) {
+    return code >= 0 && code < VALUES.length && mtuCode >= 0 && mtuCode < VALUES[code].length
+        ? VALUES[code][mtuCode]
+        : UNPREPARED;
   }
 }

@@ -1,7 +1,5 @@
 package org.netquorum.model;
 
-import org.netquorum.model.DemandOptions.Payload;
-
 /**
  * The labels that the ingress of a path with shared rules pushes below the label of its first link.
  *
@@ -11,13 +9,6 @@ import org.netquorum.model.DemandOptions.Payload;
  */
 public record SegmentStack(int splitHop, int secondLabel, int serviceLabel) {
   public static final int FIELD_COUNT = 3;
-
-  /**
-   * Returns the link MTU for 1,500 bytes below three labels; one of {@link ProbeResult#MTUS_BYTES}.
-   */
-  public static int getRequiredMtuBytes(Payload payload) {
-    return payload == Payload.ETHERNET ? 1526 : 1512;
-  }
 
   /** Reads the result of {@link #toFields}, which starts at {@code offset}. */
   public static SegmentStack fromFields(int[] data, int offset) {

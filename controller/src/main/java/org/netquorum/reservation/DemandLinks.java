@@ -11,7 +11,7 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.SegmentStack;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.routing.Risk;
 
@@ -45,11 +45,22 @@ public final class DemandLinks {
   public static boolean hasSmallMtu(LinkStateTable view, Demand demand, int link) {
     if (!demand.isEthernet()
         || view.getVerifiedMtuBytes(link)
-            >= SegmentStack.getRequiredMtuBytes(demand.options().payload())) {
+            >= PathOverhead.STANDARD_MTU_BYTES) {
       return false;
     }
     LinkState state = view.getReportedState(link);
     return state == LinkState.UP || state == LinkState.DAMPED;
+  }
+
+  /** Returns whether {@code link} is known to drop the standard packets of {@code path}. */
+  public static boolean dropsPackets(
+      LinkStateTable view, Demand demand, PathVersion path, int link) {
+    int mtuBytes = view.getVerifiedMtuBytes(link);
+    return hasSmallMtu(view, demand, link)
+        || (mtuBytes > 0
+            && mtuBytes
+                < PathOverhead.getRequiredMtuBytes(
+                    demand.options().payload(), path.segments() != null));
   }
 
   private boolean isDrained(int link) {
@@ -63,7 +74,7 @@ public final class DemandLinks {
     }
     if (hasSmallMtu(view, demand, link)) {
       return "has an MTU below %d, which payload ETHERNET needs"
-          .formatted(SegmentStack.getRequiredMtuBytes(demand.options().payload()));
+          .formatted(PathOverhead.STANDARD_MTU_BYTES);
     }
     return isDrained(link) ? "or a switch of it is drained" : null;
   }

@@ -1,5 +1,8 @@
 package org.netquorum.reservation;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -36,7 +39,7 @@ class PathFormTest {
     assertTrue(hasSegments("other"));
 
     cluster.confirmsIngress = false;
-    cluster.linkStates.mtusBytesByLink.put(1, 1512);
+    cluster.linkStates.mtusBytesByLink.put(1, 1516);
     cluster.advanceMillis(1000);
     assertTrue(hasSegments("full"));
     assertEquals(2, getRecord("full").paths().size());
@@ -69,6 +72,36 @@ class PathFormTest {
     cluster.advanceMillis(11_000);
     assertFalse(hasSegments("r"));
     assertEquals(0, cluster.getState().getSharedRules().getRuleCount());
+  }
+
+  /** LOSS-640. The path has one label, as after an upgrade from release 0.3.0. */
+  @ParameterizedTest
+  @CsvSource({"1512, false", "1526, true", "1604, false", "9004, false", "9026, false", "9242, true"})
+  void pathKeepsOneLabelUnlessSegmentsCarryAllItsPackets(int mtuBytes, boolean converts) {
+    cluster.linkStates.mtuBytes = 0;
+    cluster.await(cluster.reserve(1, "r", "a", "d", 1));
+    cluster.linkStates.mtuBytes = mtuBytes;
+    cluster.advanceMillis(30_000);
+    assertEquals(converts, hasSegments("r"));
+
+    int firstLink = getRecord("r").getCurrentPath().links()[0];
+    cluster.setLinkState(firstLink, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    assertNotEquals(firstLink, getRecord("r").getCurrentPath().links()[0]);
+    assertEquals(converts, hasSegments("r"));
+  }
+
+  /** LOSS-640. Release 0.4.0 gave such a path segments. */
+  @Test
+  void linkThatHoldsOnlyOneLabelAboveJumboPacketsGetsNoSegments() {
+    cluster.linkStates.mtuBytes = 9012;
+    cluster.await(cluster.reserve(1, "earlier", "a", "d", 1));
+    assertTrue(hasSegments("earlier"));
+    cluster.linkStates.mtuBytes = 9004;
+    cluster.await(cluster.reserve(1, "later", "a", "d", 1));
+    assertFalse(hasSegments("later"));
+    cluster.advanceMillis(11_000);
+    assertFalse(hasSegments("earlier"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -97,10 +98,49 @@ class LinkProbeTest {
     // The ingress rule and the path's own egress rule.
     assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
 
-    cabling.setMtu(new PortId(0, 1), 1512);
+    cabling.setMtu(new PortId(0, 1), 1516);
     deliverUntilConverted(reservation, /* expectedRuleCount= */ 3);
     cabling.setMtu(new PortId(0, 1), 1504);
     deliverUntilConverted(reservation, /* expectedRuleCount= */ 2);
+  }
+
+  /** LOSS-640. */
+  @ParameterizedTest
+  @CsvSource({"1530, 3", "9000, 3", "9004, 2", "9011, 2", "9012, 3", "9216, 3"})
+  void newPathHasOneLabelIfOnlyThatFitsAboveJumboPackets(int mtuBytes, int expectedRuleCount) {
+    cabling.setMtu(new PortId(0, 1), mtuBytes);
+    startVerifiedNetwork();
+    deployment.getEvents().runFor(1000);
+    assertEquals(expectedRuleCount, dataPlane.tracePacket(reservePath(100_000)).pathRules().size());
+  }
+
+  /** LOSS-640. A new owner knows no MTU until it has measured one. */
+  @Test
+  void restartOfAllControllersConvertsNoPathOnALinkForJumboPackets() {
+    cabling.setMtu(new PortId(0, 1), 9004);
+    startVerifiedNetwork();
+    deployment.getEvents().runFor(1000);
+    Reservation reservation = reservePath(100_000);
+    deployment.getHosts().forEach(ControllerHost::killProcess);
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(5000);
+    dataPlane.getSwitches().forEach(SimulatedSwitch::dialControllers);
+    deployment.getEvents().runFor(2 * PERIOD_MILLIS);
+    assertEquals(List.of(VERIFIED, VERIFIED, VERIFIED), listVerifications());
+    assertEquals(reservation.getRevision(), getReservation().getRevision());
+  }
+
+  /** WRONG-641. */
+  @ParameterizedTest
+  @CsvSource({"1400, true", "1500, true", "1504, false"})
+  void linkThatDropsFullSizePacketsIsAFault(int mtuBytes, boolean isFault) {
+    cabling.setMtu(new PortId(0, 1), mtuBytes);
+    startVerifiedNetwork();
+    reservePath(100_000);
+    deployment.getEvents().runFor(5000);
+    assertEquals(
+        isFault ? List.of(ReservationFault.Reason.MTU_TOO_SMALL) : List.of(),
+        getReservation().getFaultsList().stream().map(ReservationFault::getReason).toList());
   }
 
   /** Traces a packet every millisecond, until the rules of the earlier form are deleted too. */

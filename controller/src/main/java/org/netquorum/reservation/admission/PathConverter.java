@@ -11,7 +11,7 @@ import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.SegmentStack;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
@@ -19,8 +19,8 @@ import org.netquorum.runtime.Scheduler;
 
 /**
  * Gives each installed path the form that its links support, for the duration of one leadership
- * (journal/path-conversion.md). A path gets segments once all its links have passed a full-size
- * probe, and per-hop rules again if one of them keeps failing it. A conversion is a move onto the
+ * (journal/path-conversion.md). A path gets segments once they are known to carry its packets,
+ * and per-hop rules again if a link keeps failing the probe of their size. A conversion is a move onto the
  * same links, so it is make before break and needs no bandwidth.
  */
 final class PathConverter {
@@ -47,7 +47,7 @@ final class PathConverter {
   private final PathRules pathRules;
   private final List<Conversion> unconfirmed = new ArrayList<>();
 
-  /** The links that were up and below the largest size at each visit, by the time of the first. */
+  /** The links that were up and too small for segments at each visit, by the time of the first. */
   private final Int2LongMap smallLinks = new Int2LongOpenHashMap();
 
   /** The records on links that have been small for {@link #SMALL_MTU_NANOS}. */
@@ -108,11 +108,10 @@ final class PathConverter {
 
   private void visitLinks(long nowNanos) {
     int linkCount = state.getInventory().getDirectedLinkCount();
-    int largestBytes = SegmentStack.getRequiredMtuBytes(Payload.ETHERNET);
     for (int count = Math.min(linkCount, LINKS_PER_TICK); count > 0; count--) {
       int link = nextLink++ % linkCount;
       nextLink %= linkCount;
-      if (view.getVerifiedMtuBytes(link) >= largestBytes || !view.areLinksUp(new int[] {link})) {
+      if (!PathOverhead.restrictsSegments(view.getVerifiedMtuBytes(link)) || !view.areLinksUp(new int[] {link})) {
         smallLinks.remove(link);
       } else if (nowNanos - smallLinks.computeIfAbsent(link, (int _) -> nowNanos)
           >= SMALL_MTU_NANOS) {
@@ -136,11 +135,12 @@ final class PathConverter {
     }
     // The test precedes the decoding, since most per-hop paths stay so in each cycle.
     int path = encoded.getLastPath(role);
-    int smallestBytes = SegmentStack.getRequiredMtuBytes(Payload.IPV4);
+    int mtuBytes = Integer.MAX_VALUE;
     for (int hop = 0; toSegments && hop < encoded.getHopCount(path); hop++) {
-      if (view.getVerifiedMtuBytes(encoded.getLink(path, hop)) < smallestBytes) {
-        return;
-      }
+      mtuBytes = Math.min(mtuBytes, view.getVerifiedMtuBytes(encoded.getLink(path, hop)));
+    }
+    if (!PathOverhead.allowsConversion(Payload.IPV4, mtuBytes)) {
+      return;
     }
     int[] links = encoded.decodePath(path).links();
     ReservationRecord record = encoded.decode();

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.model.PathVersion;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.SegmentStack;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.NewPath;
@@ -19,8 +20,8 @@ import org.netquorum.reservation.state.SegmentLabeler;
 import org.netquorum.routing.SplitPoints;
 
 /**
- * Chooses the form and the labels of the paths of a decision. They get shared segments if all their
- * links have passed a probe of the size that three labels need, and if the new rules fit. Otherwise
+ * Chooses the form and the labels of the paths of a decision. They get shared segments if the MTU
+ * of their links allows them, and if the new rules fit. Otherwise
  * they get per-hop rules, for which admission has checked the tables and the memory.
  */
 final class PathLabeler {
@@ -39,21 +40,23 @@ final class PathLabeler {
    * Returns the new paths of {@code change} in each direction of {@code demand}, or null if a link
    * has no free label.
    *
-   * @param isMove false for a new reservation, which books ingress rules
+   * @param record null for a new reservation, which books ingress rules
    */
   @Nullable List<NewPath> labelPaths(
       MemoryBudget budget,
       Demand demand,
       PathChange change,
-      boolean isMove,
+      @Nullable ReservationRecord record,
       boolean mayUseHeadroom) {
     List<LegLinks> legs = listLegs(demand, change);
-    int[] ingresses = new int[isMove ? 0 : demand.getDirectionCount()];
+    int[] ingresses = new int[record != null ? 0 : demand.getDirectionCount()];
     Arrays.setAll(ingresses, index -> index == 0 ? demand.source() : demand.destination());
+    PathVersion current = record == null ? null : record.getCurrentPath();
+    boolean replacesOneLabel = current != null && current.segments() == null;
     boolean carriesSegments =
-        (change.newLinks() == null || carriesSegments(demand, change.newLinks()))
+        (change.newLinks() == null || carriesSegments(demand, change.newLinks(), replacesOneLabel))
             && (change.newStandbyLinks() == null
-                || carriesSegments(demand, change.newStandbyLinks()));
+                || carriesSegments(demand, change.newStandbyLinks(), replacesOneLabel));
     List<NewPath> paths =
         carriesSegments ? labelSegments(budget, demand, legs, mayUseHeadroom, ingresses) : null;
     return paths == null ? labelHops(legs) : paths;
@@ -87,15 +90,20 @@ final class PathLabeler {
     return true;
   }
 
-  /** A probe crosses its link in both directions. */
-  boolean carriesSegments(Demand demand, int[] links) {
-    int requiredBytes = SegmentStack.getRequiredMtuBytes(demand.options().payload());
+  /**
+   * A probe crosses its link in both directions.
+   *
+   * @param replacesOneLabel whether the reservation has a path with per-hop rules, whose packets
+   *     must still fit
+   */
+  boolean carriesSegments(Demand demand, int[] links, boolean replacesOneLabel) {
+    int mtuBytes = links.length == 0 ? 0 : Integer.MAX_VALUE;
     for (int link : links) {
-      if (verifiedMtuBytes.applyAsInt(link) < requiredBytes) {
-        return false;
-      }
+      mtuBytes = Math.min(mtuBytes, verifiedMtuBytes.applyAsInt(link));
     }
-    return links.length > 0;
+    return replacesOneLabel
+        ? PathOverhead.allowsConversion(demand.options().payload(), mtuBytes)
+        : PathOverhead.allowsSegments(demand.options().payload(), mtuBytes);
   }
 
   private @Nullable List<NewPath> labelSegments(

@@ -79,7 +79,7 @@ final class PathRules {
             : 0;
     List<NewPath> paths =
         labeler.labelPaths(
-            budget, demand, change, /* isMove= */ false, /* mayUseHeadroom= */ false);
+            budget, demand, change, /* record= */ null, /* mayUseHeadroom= */ false);
     if (bindingLabel < 0 || reverseBindingLabel < 0 || paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
@@ -152,7 +152,7 @@ final class PathRules {
       }
       paths =
           labeler.labelPaths(
-              budget, record.demand(), change, /* isMove= */ true, path.mayUseHeadroom());
+              budget, record.demand(), change, record, path.mayUseHeadroom());
       if (paths == null) {
         return Outcome.LABELS_EXHAUSTED;
       }
@@ -190,7 +190,7 @@ final class PathRules {
     int[] links = record.listCurrentPaths().get(isStandby ? 1 : 0).links();
     long bandwidthMbps = record.bandwidthMbps();
     PathRequirement path = PathRequirement.ofMove(record, bandwidthMbps);
-    if (labeler.carriesSegments(record.demand(), links) != toSegments
+    if (labeler.carriesSegments(record.demand(), links, /* replacesOneLabel= */ toSegments) != toSegments
         || !isValidPath(links, record.demand())
         || SwitchShortage.findForMove(state.getBookings(), record, bandwidthMbps) != null
         || !Arrays.stream(links).allMatch(link -> state.getBookings().canAddPath(link, path))

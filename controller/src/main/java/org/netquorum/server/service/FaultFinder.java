@@ -63,7 +63,7 @@ final class FaultFinder {
         addFault(Reason.DELAY_EXCEEDED, demand.source(), 0);
       }
       for (int link : path.links()) {
-        checkLink(link);
+        checkLink(path, link);
         checkSwitch(view.inventory().getTarget(link));
       }
     } else if (demand.destination() != demand.source()) {
@@ -102,7 +102,7 @@ final class FaultFinder {
     return switchStates.getPortState(switchIndex, port).isFailed();
   }
 
-  private void checkLink(int link) {
+  private void checkLink(PathVersion path, int link) {
     Inventory inventory = view.inventory();
     LinkState state =
         inventory.isLinkRemoved(link) ? LinkState.DOWN : linkStates.getReportedState(link);
@@ -112,7 +112,7 @@ final class FaultFinder {
     } else if (state == LinkState.SUSPECT) {
       addFault(Reason.LINK_SUSPECT, inventory.getSource(link), inventory.getSourcePort(link));
     } else {
-      if (DemandLinks.hasSmallMtu(linkStates, view.record().demand(), link)) {
+      if (DemandLinks.dropsPackets(linkStates, view.record().demand(), path, link)) {
         addFault(Reason.MTU_TOO_SMALL, inventory.getSource(link), inventory.getSourcePort(link));
       }
       long reservedMbps = Math.max(view.record().bandwidthMbps(), bookings.getReservedMbps(link));

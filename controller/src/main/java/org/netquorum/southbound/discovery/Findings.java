@@ -1,5 +1,7 @@
 package org.netquorum.southbound.discovery;
 
+import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.PathOverhead;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -104,7 +106,12 @@ public record Findings(LongSet unknownDpids, List<SwitchArrivals> switches) {
     IntStream.of(sourceSpeedMbps, targetSpeedMbps)
         .filter(speedMbps -> speedMbps > 0)
         .min()
-        .ifPresent(link::setCapacityMbps);
+        .stream()
+        .mapToLong(speedMbps ->
+            PathOverhead.computeCapacityMbps(
+                speedMbps, Payload.ETHERNET, PathOverhead.MIN_FRAME_BYTES))
+        .filter(capacityMbps -> capacityMbps > 0)
+        .forEach(link::setCapacityMbps);
     return link.build();
   }
 

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.probe;
 
+import org.netquorum.model.PathOverhead;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +12,7 @@ import org.netquorum.southbound.probe.ProbeScheduler.Priority;
 
 /**
  * Probes one end of a link, in rounds. A round sends short probes until one returns, and then
- * full-size ones. The first probe of a link that is known to carry that size serves both purposes.
+ * those that measure the MTU. Once that restricts no path, one probe of that size serves both purposes.
  * A carrier loss ends the round, so an earlier probe never verifies a new cable.
  *
  * <p>A switch that refuses its probe rules can neither return nor receive a probe. It sends
@@ -32,7 +33,6 @@ final class PortProber extends ProbeScheduler.Task {
   private static final int MIN_FIRST_PERIOD_MILLIS = 10_000;
 
   private static final int FAULT_PERIOD_MILLIS = 2000;
-  private static final int MAX_MTU_BYTES = ProbeResult.MTUS_BYTES.getFirst();
   private static final int MIN_POLL_MILLIS = 20;
   private static final int MAX_POLL_MILLIS = 1000;
 
@@ -80,6 +80,10 @@ final class PortProber extends ProbeScheduler.Task {
   private long timeoutNanos;
   private int pollMillis = MIN_POLL_MILLIS;
   private int returnedMtuBytes;
+
+  /** Whether this prober has measured the MTU since the last fault or carrier loss. */
+  private boolean isMeasured;
+
   private int minPeriodMillis = MIN_FIRST_PERIOD_MILLIS;
 
   /** Whether the right switch has returned a probe of this round from a port without a link. */
@@ -279,21 +283,24 @@ final class PortProber extends ProbeScheduler.Task {
     scheduleStep(priority, timeoutMillis);
     if (stage == Stage.VERIFYING) {
       if (attemptCount == 1 && result.state() == State.PENDING && result.mtuBytes() == 0) {
-        // It returns first, so the paths that wait for this link can have segments from the start.
-        parent.sendProbe(port, nonce, MAX_MTU_BYTES);
+        // They return first, so the paths that wait for this link can have segments from the start.
+        sendProbes(ProbeSizes.INITIAL_MTUS_BYTES);
       }
-      boolean isFullSize =
-          attemptCount == 1
-              && result.state() == State.VERIFIED
-              && result.mtuBytes() == MAX_MTU_BYTES;
-      parent.sendProbe(port, nonce, isFullSize ? MAX_MTU_BYTES : 0);
+      boolean isFullSize = attemptCount == 1 && isMtuFinal();
+      parent.sendProbe(
+          port, nonce, isFullSize ? ProbeSizes.getPeriodicMtuBytes(result.mtuBytes()) : 0);
       return;
     }
-    for (int mtuBytes : ProbeResult.MTUS_BYTES.subList(0, attemptCount == 1 ? 1 : 2)) {
-      if (mtuBytes > returnedMtuBytes) {
-        parent.sendProbe(port, nonce, mtuBytes);
-      }
-    }
+    sendProbes(ProbeSizes.listMtusBytes(result.mtuBytes(), returnedMtuBytes, attemptCount == 1));
+  }
+
+  private void sendProbes(List<Integer> mtusBytes) {
+    mtusBytes.forEach(mtuBytes -> parent.sendProbe(port, nonce, mtuBytes));
+  }
+
+  /** Equipment counts an oversized probe as an error, so a sufficient MTU is not measured again. */
+  private boolean isMtuFinal() {
+    return isMeasured && !PathOverhead.restrictsSegments(result.mtuBytes());
   }
 
   void onFrame(ProbeFrame frame) {
@@ -337,21 +344,30 @@ final class PortProber extends ProbeScheduler.Task {
       if (!tryVerify(() -> repeatProbe(roundNonce, mtuBytes))) {
         return;
       }
-      if (mtuBytes == MAX_MTU_BYTES) {
-        returnedMtuBytes = mtuBytes;
+      if (isMtuFinal() && mtuBytes == ProbeSizes.getPeriodicMtuBytes(result.mtuBytes())) {
+        returnedMtuBytes = result.mtuBytes();
         finishMeasurement();
         return;
       }
+      recordReturnedMtu(mtuBytes);
       stage = Stage.MEASURING_MTU;
       attemptCount = 0;
       // A flapping port mostly loses its carrier before this step.
       scheduleStep(Priority.BACKGROUND, priority == Priority.FLAPPING ? MAX_POLL_MILLIS : 0);
       priority = Priority.BACKGROUND;
-    } else if (ProbeResult.MTUS_BYTES.contains(mtuBytes)) {
-      returnedMtuBytes = Math.max(returnedMtuBytes, mtuBytes);
-      if (returnedMtuBytes == MAX_MTU_BYTES) {
+    } else {
+      recordReturnedMtu(mtuBytes);
+      if (returnedMtuBytes == PathOverhead.MAX_MTU_BYTES) {
         finishMeasurement();
       }
+    }
+  }
+
+  /** A larger MTU is reported at once, and a smaller one only after all attempts. */
+  private void recordReturnedMtu(int mtuBytes) {
+    if (PathOverhead.MTUS_BYTES.contains(mtuBytes)) {
+      returnedMtuBytes = Math.max(returnedMtuBytes, mtuBytes);
+      setResult(new ProbeResult(result.state(), Math.max(result.mtuBytes(), mtuBytes)));
     }
   }
 
@@ -360,7 +376,8 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void finishMeasurement() {
-    setResult(new ProbeResult(result.state(), returnedMtuBytes));
+    isMeasured = true;
+    setResult(new ProbeResult(result.state(), Math.max(returnedMtuBytes, PathOverhead.MIN_MTU_BYTES)));
     int jitterMillis =
         Math.floorMod(HashCommon.mix(nonce + link), MAX_PERIOD_MILLIS - minPeriodMillis);
     finishRound(minPeriodMillis + jitterMillis);
@@ -397,6 +414,7 @@ final class PortProber extends ProbeScheduler.Task {
 
   private void setState(State state, @Nullable PortStamp stamp) {
     isPeerVerified = state == State.VERIFIED;
+    isMeasured &= isPeerVerified;
     setResult(new ProbeResult(state, result.mtuBytes()));
     if (!Objects.equals(stamp, foundStamp)) {
       foundStamp = stamp;
@@ -406,7 +424,7 @@ final class PortProber extends ProbeScheduler.Task {
 
   private void setResult(ProbeResult next) {
     if (!next.equals(result)) {
-      result = ProbeResult.decode(next.getCode());
+      result = next;
       parent.onResultChanged();
     }
   }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * An Ethernet frame of a probe or of discovery.
  *
  * @param nonce identifies the round that sent the frame
- * @param mtuBytes the length to which the payload is padded; 0 for the shortest frame
+ * @param mtuBytes the length to which the payload is padded; 0 for the shortest frame. A padded
+ *     frame has a priority tag, since equipment allows 4 bytes for a tag whether or not it is there
  */
 public record ProbeFrame(
     long destinationAddress,
@@ -25,6 +26,9 @@ public record ProbeFrame(
   static final long MULTICAST_BIT = 0x01L << 40;
   private static final long REQUEST_ADDRESS = 0x03_4e_51_00_00_01L;
   private static final int HEADER_BYTES = 14;
+  private static final int TYPE_OFFSET = 12;
+  private static final int TAG_TYPE = 0x8100;
+  private static final int TAG_BYTES = 4;
 
   /** The far switch returns this frame, since its destination is a multicast address. */
   static ProbeFrame createRequest(long nonce, long dpid, int port, int mtuBytes) {
@@ -40,10 +44,13 @@ public record ProbeFrame(
   /** Returns null if {@code data} is too short or of another type. */
   public static @Nullable ProbeFrame parse(byte[] data) {
     ByteBuffer input = ByteBuffer.wrap(data);
-    if (data.length < MIN_FRAME_BYTES || input.getChar(12) != ETHERTYPE) {
+    if (data.length < MIN_FRAME_BYTES) {
       return null;
     }
-    input.position(HEADER_BYTES);
+    input.position(TYPE_OFFSET + (input.getChar(TYPE_OFFSET) == TAG_TYPE ? TAG_BYTES : 0));
+    if (input.getChar() != ETHERTYPE) {
+      return null;
+    }
     return new ProbeFrame(
         input.getLong(0) >>> 16,
         input.getLong(6) >>> 16,
@@ -54,11 +61,15 @@ public record ProbeFrame(
   }
 
   public byte[] encode() {
-    return ByteBuffer.allocate(Math.max(MIN_FRAME_BYTES, HEADER_BYTES + mtuBytes))
+    ByteBuffer output = ByteBuffer.allocate(Math.max(MIN_FRAME_BYTES, HEADER_BYTES + TAG_BYTES + mtuBytes))
         .putChar((char) (destinationAddress >>> 32))
         .putInt((int) destinationAddress)
         .putChar((char) (sourceAddress >>> 32))
-        .putInt((int) sourceAddress)
+        .putInt((int) sourceAddress);
+    if (mtuBytes > 0) {
+      output.putInt(TAG_TYPE << 16);
+    }
+    return output
         .putChar((char) ETHERTYPE)
         .putLong(nonce)
         .putLong(senderDpid)

@@ -1,5 +1,7 @@
 package org.netquorum.view.feed;
 
+import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.api.LinkStatus;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ProbeResult;
@@ -26,6 +28,9 @@ public final class PortFlags {
   static final int UNPREPARED = 1 << 10;
 
   public static final int BIT_COUNT = 11;
+
+  /** The flags of one end also hold the index of its MTU, which an OR does not combine. */
+  static final int END_BIT_COUNT = BIT_COUNT + 4;
 
   private static final int FAILURE_NUMBER_SHIFT = 4;
   private static final int MAX_FAILURE_NUMBER = 15;
@@ -63,8 +68,9 @@ public final class PortFlags {
         };
     return (reportedFlags & CARRIER_MASK)
         | ((reportedFlags & UNREACHABLE) != 0 ? UNVERIFIED : stateFlags)
-        | (result.mtuBytes() < ProbeResult.FULLY_VERIFIED.mtuBytes() ? BELOW_LARGEST_MTU : 0)
-        | (result.mtuBytes() == 0 ? BELOW_SMALLEST_MTU : 0);
+        | (result.getMtuClass() > 0 ? BELOW_LARGEST_MTU : 0)
+        | (result.getMtuClass() > 1 ? BELOW_SMALLEST_MTU : 0)
+        | result.getMtuIndex() << BIT_COUNT;
   }
 
   /** Returns the state for path computation. */
@@ -122,9 +128,17 @@ public final class PortFlags {
         : LinkStatus.Verification.VERIFIED;
   }
 
-  public static int getMtuBytes(int flags) {
+  /** Returns the MTU for path computation. */
+  static int getMtuBytes(int sourceFlags, int targetFlags) {
+    return ((sourceFlags | targetFlags) & STALE) != 0
+        ? 0
+        : PathOverhead.MTUS_BYTES.get(Math.max(sourceFlags, targetFlags) >> BIT_COUNT);
+  }
+
+  /** Returns the MTU for clients. */
+  public static int getViewMtuBytes(int flags) {
     return (flags & (BELOW_SMALLEST_MTU | STALE)) != 0
         ? 0
-        : ProbeResult.MTUS_BYTES.get((flags & BELOW_LARGEST_MTU) != 0 ? 1 : 0);
+        : PathOverhead.getRequiredMtuBytes((flags & BELOW_LARGEST_MTU) != 0 ? Payload.IPV4 : Payload.ETHERNET, /* hasSegments= */ true);
   }
 }

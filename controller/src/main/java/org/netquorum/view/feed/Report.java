@@ -1,5 +1,6 @@
 package org.netquorum.view.feed;
 
+import org.netquorum.model.ProbeResult;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
@@ -28,6 +29,8 @@ public final class Report {
   public int portCount;
   private int probeCodesOffset;
   private int probeCodeCount;
+  private int mtuCodesOffset;
+  private int mtuCodeCount;
   public boolean excluded;
   public boolean overlapping;
   public boolean unreachable;
@@ -43,8 +46,10 @@ public final class Report {
     return bytes[portsOffset + position];
   }
 
-  public byte getProbeCode(int position) {
-    return position < probeCodeCount ? bytes[probeCodesOffset + position] : 0;
+  public ProbeResult getProbeResult(int position) {
+    return ProbeResult.decode(
+        position < probeCodeCount ? bytes[probeCodesOffset + position] : 0,
+        position < mtuCodeCount ? bytes[mtuCodesOffset + position] : 0);
   }
 
   static Report encode(SwitchReport message) {
@@ -66,7 +71,7 @@ public final class Report {
   void readField(CodedInputStream input, int tagOffset) throws IOException {
     int outerLimit = input.pushLimit(input.readUInt32());
     offset = tagOffset;
-    switchIndex = portsOffset = portCount = probeCodeCount = 0;
+    switchIndex = portsOffset = portCount = probeCodeCount = mtuCodeCount = 0;
     epoch = sequence = 0;
     excluded = overlapping = unreachable = false;
     details = null;
@@ -87,6 +92,11 @@ public final class Report {
           probeCodeCount = input.readUInt32();
           probeCodesOffset = input.getTotalBytesRead();
           input.skipRawBytes(probeCodeCount);
+        }
+        case (SwitchReport.MTU_CODES_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED -> {
+          mtuCodeCount = input.readUInt32();
+          mtuCodesOffset = input.getTotalBytesRead();
+          input.skipRawBytes(mtuCodeCount);
         }
         case SwitchReport.UNREACHABLE_FIELD_NUMBER << 3 -> unreachable = input.readBool();
         case (SwitchReport.DETAILS_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED ->

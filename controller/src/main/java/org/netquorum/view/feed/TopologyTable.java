@@ -29,7 +29,7 @@ import org.netquorum.view.peer.ViewClock;
  */
 public final class TopologyTable implements LinkStateTable {
   public static final int MAX_FEED_COUNT = 4095;
-  private static final int FLAG_BITS = PortFlags.BIT_COUNT;
+  private static final int FLAG_BITS = PortFlags.END_BIT_COUNT;
   private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
   private static final int FAILURE_FLAGS =
       PortFlags.DOWN
@@ -58,8 +58,8 @@ public final class TopologyTable implements LinkStateTable {
     private boolean unreachable;
     private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
-    /** The code of a {@link ProbeResult} for each of {@link #ports}. */
-    private byte[] probeCodes = ByteArrays.EMPTY_ARRAY;
+    /** One for each of {@link #ports}; the instances are shared. */
+    private ProbeResult[] probeResults = new ProbeResult[0];
 
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVerifiedNanos = ViewClock.NEVER;
@@ -72,7 +72,7 @@ public final class TopologyTable implements LinkStateTable {
     }
 
     private int getFlags(int position) {
-      return PortFlags.combine(ports[position], ProbeResult.decode(probeCodes[position]));
+      return PortFlags.combine(ports[position], probeResults[position]);
     }
 
     boolean isFresh() {
@@ -208,7 +208,11 @@ public final class TopologyTable implements LinkStateTable {
 
   @Override
   public int getVerifiedMtuBytes(int directedLink) {
-    return PortFlags.getMtuBytes(getReportedLinkFlags(directedLink));
+    int[] current = ends;
+    return directedLink < current.length
+        ? PortFlags.getMtuBytes(
+            getReportedFlags(current[directedLink]), getReportedFlags(current[directedLink ^ 1]))
+        : 0;
   }
 
   /** Returns the last result that the source of the link has reported, of any age. */
@@ -219,10 +223,10 @@ public final class TopologyTable implements LinkStateTable {
     int source = inventory.getSource(directedLink);
     Entry entry = findEntry(source);
     int position = Arrays.binarySearch(getLinks(source), directedLink);
-    if (entry == null || position >= entry.probeCodes.length) {
+    if (entry == null || position >= entry.probeResults.length) {
       return ProbeResult.UNPREPARED;
     }
-    ProbeResult result = ProbeResult.decode(entry.probeCodes[position]);
+    ProbeResult result = entry.probeResults[position];
     // Nobody sees a carrier loss at an unreachable switch.
     return entry.unreachable && result.state() == ProbeResult.State.VERIFIED
         ? new ProbeResult(ProbeResult.State.PENDING, result.mtuBytes())
@@ -418,9 +422,9 @@ public final class TopologyTable implements LinkStateTable {
     entry.overlapping = report.overlapping;
     entry.feed = feed;
     entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
-    entry.probeCodes = new byte[report.portCount];
+    entry.probeResults = new ProbeResult[report.portCount];
     for (int position = 0; position < report.portCount; position++) {
-      entry.probeCodes[position] = report.getProbeCode(position);
+      entry.probeResults[position] = report.getProbeResult(position);
     }
     entry.unreachable = report.unreachable;
     entry.excluded = report.excluded;
@@ -457,7 +461,7 @@ public final class TopologyTable implements LinkStateTable {
       int switchIndex = switchIndexes.getInt(index);
       Entry entry = findEntry(switchIndex);
       sum += getLinks(switchIndex).length;
-      sum += entry == null ? 0 : entry.ports.length + entry.probeCodes.length;
+      sum += entry == null ? 0 : entry.ports.length + Integer.BYTES * entry.probeResults.length;
     }
     prefetchedSum = sum;
   }
@@ -539,11 +543,11 @@ public final class TopologyTable implements LinkStateTable {
     for (int position = 0; position < report.portCount; position++) {
       byte previous = entry.ports[position];
       byte flags = report.getPortFlags(position);
-      byte probeCode = report.getProbeCode(position);
-      if (flags != previous || probeCode != entry.probeCodes[position]) {
+      ProbeResult probeResult = report.getProbeResult(position);
+      if (flags != previous || !probeResult.equals(entry.probeResults[position])) {
         portEventCount += (flags ^ previous) & PortFlags.DOWN;
         entry.ports[position] = flags;
-        entry.probeCodes[position] = probeCode;
+        entry.probeResults[position] = probeResult;
         if (position < links.length) {
           recordIfFailed(entry.feed, report, links[position], previous, flags);
           updateEnd(links[position], entry.feed.slot, entry.getFlags(position));

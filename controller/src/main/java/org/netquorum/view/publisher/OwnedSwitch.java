@@ -121,10 +121,11 @@ final class OwnedSwitch {
     int[] links = table.getLinks(index);
     reportedFlags = ByteArrays.setLength(reportedFlags, links.length);
     byte[] probeCodes = new byte[links.length];
-    int probeCodeCount = 0;
+    byte[] mtuCodes = new byte[links.length];
     for (int position = 0; position < links.length; position++) {
-      probeCodes[position] = probeResults.apply(links[position]).getCode();
-      probeCodeCount = probeCodes[position] == 0 ? probeCodeCount : position + 1;
+      ProbeResult result = probeResults.apply(links[position]);
+      probeCodes[position] = result.getCode();
+      mtuCodes[position] = result.getMtuCode();
       byte flags = getFlags(inventory.getSourcePort(links[position]));
       reportedFlags[position] = PortFlags.addFailureNumber(flags, reportedFlags[position]);
     }
@@ -132,10 +133,19 @@ final class OwnedSwitch {
         .setSwitchIndex(index)
         .setEpoch(epoch)
         .setPorts(ByteString.copyFrom(reportedFlags))
-        .setProbeResults(ByteString.copyFrom(probeCodes, 0, probeCodeCount))
+        .setProbeResults(trimTrailingZeros(probeCodes))
+        .setMtuCodes(trimTrailingZeros(mtuCodes))
         .setExcluded(excluded)
         .setUnreachable(!reachable)
         .setOverlapping(overlapping);
+  }
+
+  private static ByteString trimTrailingZeros(byte[] codes) {
+    int length = codes.length;
+    while (length > 0 && codes[length - 1] == 0) {
+      length--;
+    }
+    return ByteString.copyFrom(codes, 0, length);
   }
 
   /** Returns null if the details equal those of the previous call in this epoch. */

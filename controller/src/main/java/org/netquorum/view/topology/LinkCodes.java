@@ -29,7 +29,7 @@ final class LinkCodes {
 
   /** {@code flags} are the {@link PortFlags} of both ends. */
   static byte getCode(int flags) {
-    return CODES_BY_FLAGS[flags];
+    return CODES_BY_FLAGS[flags & (CODES_BY_FLAGS.length - 1)];
   }
 
   static LinkStatus getStatus(byte code) {
@@ -45,7 +45,7 @@ final class LinkCodes {
       status.setVerification(PortFlags.getVerification(flags));
     }
     if (status.getState() == LinkStatus.State.UP) {
-      status.setVerifiedMtu(PortFlags.getMtuBytes(flags));
+      status.setVerifiedMtu(PortFlags.getViewMtuBytes(flags));
     }
     return status.build();
   }

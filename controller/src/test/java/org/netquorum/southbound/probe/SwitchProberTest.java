@@ -1,5 +1,6 @@
 package org.netquorum.southbound.probe;
 
+import java.util.HexFormat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -104,6 +105,16 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     answersRequests = true;
     events.runFor(1000);
     assertEquals(LINK_COUNT, countLinks(State.LOST));
+  }
+
+  /** WRONG-641. Equipment would pass 4 more bytes in a frame without a tag. */
+  @Test
+  void fullSizeProbeHasAPriorityTag() {
+    ProbeFrame request = ProbeFrame.createRequest(1, 1, 1, 1512);
+    byte[] frame = request.encode();
+    assertEquals("81000000", HexFormat.of().formatHex(frame, 12, 16));
+    assertEquals(1512 + 18, frame.length);
+    assertEquals(request, ProbeFrame.parse(frame));
   }
 
   @Test

@@ -1,0 +1,40 @@
+package org.netquorum.southbound.probe;
+
+import static org.netquorum.model.PathOverhead.MAX_MTU_BYTES;
+import static org.netquorum.model.PathOverhead.MIN_JUMBO_MTU_BYTES;
+import static org.netquorum.model.PathOverhead.MIN_MTU_BYTES;
+import static org.netquorum.model.PathOverhead.STANDARD_MTU_BYTES;
+
+import java.util.List;
+import org.netquorum.model.PathOverhead;
+
+/** Chooses the MTUs that probes test. Each list is descending, so the largest returns first. */
+final class ProbeSizes {
+  /** For a link without a result. They tell whether it is a link for jumbo packets. */
+  static final List<Integer> INITIAL_MTUS_BYTES = List.of(MIN_JUMBO_MTU_BYTES, STANDARD_MTU_BYTES);
+
+  private ProbeSizes() {}
+
+  /** Returns the size of the one probe that confirms the measured {@code mtuBytes} in a round. */
+  static int getPeriodicMtuBytes(int mtuBytes) {
+    return mtuBytes == MAX_MTU_BYTES ? STANDARD_MTU_BYTES : mtuBytes;
+  }
+
+  /**
+   * Returns the sizes of one attempt of a measurement. Only a link that has passed a jumbo size gets
+   * the larger ones.
+   *
+   * @param knownBytes the result of the previous measurement
+   * @param returnedBytes the largest size that has returned in this one
+   */
+  static List<Integer> listMtusBytes(int knownBytes, int returnedBytes, boolean isFirstAttempt) {
+    boolean isJumbo = (returnedBytes > 0 ? returnedBytes : knownBytes) >= MIN_JUMBO_MTU_BYTES;
+    if (isJumbo && isFirstAttempt) {
+      return List.of(MAX_MTU_BYTES);
+    }
+    int largestBytes = isJumbo ? MAX_MTU_BYTES : MIN_JUMBO_MTU_BYTES;
+    return PathOverhead.MTUS_BYTES.stream()
+        .filter(bytes -> bytes <= largestBytes && bytes > Math.max(returnedBytes, MIN_MTU_BYTES))
+        .toList();
+  }
+}
