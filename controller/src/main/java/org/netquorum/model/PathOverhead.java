@@ -4,8 +4,8 @@ import java.util.List;
 import org.netquorum.model.DemandOptions.Payload;
 
 /**
- * The bytes that a path adds to a packet, and what follows from them for the MTU and the capacity of
- * a link (journal/packet-sizes.md). An MTU excludes the Ethernet header and the first VLAN tag.
+ * The bytes that a path adds to a packet, and what follows from them for the MTU and the capacity
+ * of a link (journal/packet-sizes.md). An MTU excludes the Ethernet header and the first VLAN tag.
  */
 public final class PathOverhead {
   /** OpenFlow reports no MTU of an access port, so these two sizes are assumed. */
@@ -86,8 +86,8 @@ public final class PathOverhead {
   }
 
   /**
-   * Returns whether segments carry all that one label has carried. On a link for jumbo packets of an
-   * unknown size they may not. IPv4 may have a second tag.
+   * Returns whether segments carry all that one label has carried. On a link for jumbo packets of
+   * an unknown size they may not. IPv4 may have a second tag.
    */
   public static boolean allowsConversion(Payload payload, int mtuBytes) {
     return mtuBytes >= MAX_MTU_BYTES

@@ -1,9 +1,9 @@
 package org.netquorum.model;
 
-import org.netquorum.model.DemandOptions.Payload;
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.netquorum.model.DemandOptions.Payload;
 
 /**
  * What the probes that leave one end of a link have shown.
@@ -65,7 +65,9 @@ public record ProbeResult(ProbeResult.State state, int mtuBytes) {
 
   /** Returns 0 if the link carries standard packets in segments, 1 if only IPv4, and else 2. */
   public int getMtuClass() {
-    return mtuBytes >= PathOverhead.STANDARD_MTU_BYTES ? 0 : mtuBytes >= CLASS_MTUS_BYTES.get(1) ? 1 : 2;
+    return mtuBytes >= PathOverhead.STANDARD_MTU_BYTES
+        ? 0
+        : mtuBytes >= CLASS_MTUS_BYTES.get(1) ? 1 : 2;
   }
 
   /** Returns {@link #UNPREPARED} for unknown codes. */

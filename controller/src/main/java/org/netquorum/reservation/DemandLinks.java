@@ -9,9 +9,9 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.PathOverhead;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.routing.Risk;
 
@@ -43,9 +43,7 @@ public final class DemandLinks {
 
   /** Only a link that is known to work has a known MTU. IPv4 can do with one label. */
   public static boolean hasSmallMtu(LinkStateTable view, Demand demand, int link) {
-    if (!demand.isEthernet()
-        || view.getVerifiedMtuBytes(link)
-            >= PathOverhead.STANDARD_MTU_BYTES) {
+    if (!demand.isEthernet() || view.getVerifiedMtuBytes(link) >= PathOverhead.STANDARD_MTU_BYTES) {
       return false;
     }
     LinkState state = view.getReportedState(link);

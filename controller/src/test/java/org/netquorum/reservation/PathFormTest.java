@@ -1,16 +1,16 @@
 package org.netquorum.reservation;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.model.LinkState;
@@ -76,7 +76,14 @@ class PathFormTest {
 
   /** LOSS-640. The path has one label, as after an upgrade from release 0.3.0. */
   @ParameterizedTest
-  @CsvSource({"1512, false", "1526, true", "1604, false", "9004, false", "9026, false", "9242, true"})
+  @CsvSource({
+    "1512, false",
+    "1526, true",
+    "1604, false",
+    "9004, false",
+    "9026, false",
+    "9242, true"
+  })
   void pathKeepsOneLabelUnlessSegmentsCarryAllItsPackets(int mtuBytes, boolean converts) {
     cluster.linkStates.mtuBytes = 0;
     cluster.await(cluster.reserve(1, "r", "a", "d", 1));

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.PathOverhead;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
@@ -19,9 +19,9 @@ import org.netquorum.runtime.Scheduler;
 
 /**
  * Gives each installed path the form that its links support, for the duration of one leadership
- * (journal/path-conversion.md). A path gets segments once they are known to carry its packets,
- * and per-hop rules again if a link keeps failing the probe of their size. A conversion is a move onto the
- * same links, so it is make before break and needs no bandwidth.
+ * (journal/path-conversion.md). A path gets segments once they are known to carry its packets, and
+ * per-hop rules again if a link keeps failing the probe of their size. A conversion is a move onto
+ * the same links, so it is make before break and needs no bandwidth.
  */
 final class PathConverter {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -111,7 +111,8 @@ final class PathConverter {
     for (int count = Math.min(linkCount, LINKS_PER_TICK); count > 0; count--) {
       int link = nextLink++ % linkCount;
       nextLink %= linkCount;
-      if (!PathOverhead.restrictsSegments(view.getVerifiedMtuBytes(link)) || !view.areLinksUp(new int[] {link})) {
+      if (!PathOverhead.restrictsSegments(view.getVerifiedMtuBytes(link))
+          || !view.areLinksUp(new int[] {link})) {
         smallLinks.remove(link);
       } else if (nowNanos - smallLinks.computeIfAbsent(link, (int _) -> nowNanos)
           >= SMALL_MTU_NANOS) {

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.model.PathVersion;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Leg;
 import org.netquorum.model.LegRole;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.PathOverhead;
+import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.NewPath;
@@ -21,8 +21,8 @@ import org.netquorum.routing.SplitPoints;
 
 /**
  * Chooses the form and the labels of the paths of a decision. They get shared segments if the MTU
- * of their links allows them, and if the new rules fit. Otherwise
- * they get per-hop rules, for which admission has checked the tables and the memory.
+ * of their links allows them, and if the new rules fit. Otherwise they get per-hop rules, for which
+ * admission has checked the tables and the memory.
  */
 final class PathLabeler {
   private record LegLinks(LegRole role, int[] links) {}

@@ -78,8 +78,7 @@ final class PathRules {
                 demand.destination(), change.countNewHops() == 0 ? bindingLabel : -1)
             : 0;
     List<NewPath> paths =
-        labeler.labelPaths(
-            budget, demand, change, /* record= */ null, /* mayUseHeadroom= */ false);
+        labeler.labelPaths(budget, demand, change, /* record= */ null, /* mayUseHeadroom= */ false);
     if (bindingLabel < 0 || reverseBindingLabel < 0 || paths == null) {
       return Outcome.LABELS_EXHAUSTED;
     }
@@ -150,9 +149,7 @@ final class PathRules {
           : budget.canAddStandby(state, record, change.countNewHops()))) {
         return Outcome.STATE_FULL;
       }
-      paths =
-          labeler.labelPaths(
-              budget, record.demand(), change, record, path.mayUseHeadroom());
+      paths = labeler.labelPaths(budget, record.demand(), change, record, path.mayUseHeadroom());
       if (paths == null) {
         return Outcome.LABELS_EXHAUSTED;
       }
@@ -190,7 +187,8 @@ final class PathRules {
     int[] links = record.listCurrentPaths().get(isStandby ? 1 : 0).links();
     long bandwidthMbps = record.bandwidthMbps();
     PathRequirement path = PathRequirement.ofMove(record, bandwidthMbps);
-    if (labeler.carriesSegments(record.demand(), links, /* replacesOneLabel= */ toSegments) != toSegments
+    if (labeler.carriesSegments(record.demand(), links, /* replacesOneLabel= */ toSegments)
+            != toSegments
         || !isValidPath(links, record.demand())
         || SwitchShortage.findForMove(state.getBookings(), record, bandwidthMbps) != null
         || !Arrays.stream(links).allMatch(link -> state.getBookings().canAddPath(link, path))

@@ -1,7 +1,5 @@
 package org.netquorum.southbound.discovery;
 
-import org.netquorum.model.DemandOptions.Payload;
-import org.netquorum.model.PathOverhead;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -17,6 +15,8 @@ import org.netquorum.api.DiscoveredLinks;
 import org.netquorum.api.Link;
 import org.netquorum.api.Node;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.southbound.discovery.wire.SwitchArrivals;
 
 /**
@@ -103,10 +103,7 @@ public record Findings(LongSet unknownDpids, List<SwitchArrivals> switches) {
             .setSourcePort(cable.source().number())
             .setTarget(getSwitchId(inventory, cable.target().dpid()))
             .setTargetPort(cable.target().number());
-    IntStream.of(sourceSpeedMbps, targetSpeedMbps)
-        .filter(speedMbps -> speedMbps > 0)
-        .min()
-        .stream()
+    IntStream.of(sourceSpeedMbps, targetSpeedMbps).filter(speedMbps -> speedMbps > 0).min().stream()
         .mapToLong(speedMbps ->
             PathOverhead.computeCapacityMbps(
                 speedMbps, Payload.ETHERNET, PathOverhead.MIN_FRAME_BYTES))

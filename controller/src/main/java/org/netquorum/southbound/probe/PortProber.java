@@ -1,19 +1,19 @@
 package org.netquorum.southbound.probe;
 
-import org.netquorum.model.PathOverhead;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.ProbeResult;
 import org.netquorum.model.ProbeResult.State;
 import org.netquorum.southbound.probe.ProbeScheduler.Priority;
 
 /**
- * Probes one end of a link, in rounds. A round sends short probes until one returns, and then
- * those that measure the MTU. Once that restricts no path, one probe of that size serves both purposes.
- * A carrier loss ends the round, so an earlier probe never verifies a new cable.
+ * Probes one end of a link, in rounds. A round sends short probes until one returns, and then those
+ * that measure the MTU. Once that restricts no path, one probe of that size serves both purposes. A
+ * carrier loss ends the round, so an earlier probe never verifies a new cable.
  *
  * <p>A switch that refuses its probe rules can neither return nor receive a probe. It sends
  * <em>announcements</em> instead, which verify the other end only.
@@ -377,7 +377,8 @@ final class PortProber extends ProbeScheduler.Task {
 
   private void finishMeasurement() {
     isMeasured = true;
-    setResult(new ProbeResult(result.state(), Math.max(returnedMtuBytes, PathOverhead.MIN_MTU_BYTES)));
+    setResult(
+        new ProbeResult(result.state(), Math.max(returnedMtuBytes, PathOverhead.MIN_MTU_BYTES)));
     int jitterMillis =
         Math.floorMod(HashCommon.mix(nonce + link), MAX_PERIOD_MILLIS - minPeriodMillis);
     finishRound(minPeriodMillis + jitterMillis);

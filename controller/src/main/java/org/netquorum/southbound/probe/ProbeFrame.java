@@ -61,11 +61,12 @@ public record ProbeFrame(
   }
 
   public byte[] encode() {
-    ByteBuffer output = ByteBuffer.allocate(Math.max(MIN_FRAME_BYTES, HEADER_BYTES + TAG_BYTES + mtuBytes))
-        .putChar((char) (destinationAddress >>> 32))
-        .putInt((int) destinationAddress)
-        .putChar((char) (sourceAddress >>> 32))
-        .putInt((int) sourceAddress);
+    ByteBuffer output =
+        ByteBuffer.allocate(Math.max(MIN_FRAME_BYTES, HEADER_BYTES + TAG_BYTES + mtuBytes))
+            .putChar((char) (destinationAddress >>> 32))
+            .putInt((int) destinationAddress)
+            .putChar((char) (sourceAddress >>> 32))
+            .putInt((int) sourceAddress);
     if (mtuBytes > 0) {
       output.putInt(TAG_TYPE << 16);
     }

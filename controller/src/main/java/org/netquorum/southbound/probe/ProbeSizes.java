@@ -21,8 +21,8 @@ final class ProbeSizes {
   }
 
   /**
-   * Returns the sizes of one attempt of a measurement. Only a link that has passed a jumbo size gets
-   * the larger ones.
+   * Returns the sizes of one attempt of a measurement. Only a link that has passed a jumbo size
+   * gets the larger ones.
    *
    * @param knownBytes the result of the previous measurement
    * @param returnedBytes the largest size that has returned in this one

@@ -1,9 +1,9 @@
 package org.netquorum.view.feed;
 
-import org.netquorum.model.DemandOptions.Payload;
-import org.netquorum.model.PathOverhead;
 import org.netquorum.api.LinkStatus;
+import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.ProbeResult;
 
 /** The bits that describe one end of a link, or with both ends combined, the link. */
@@ -139,6 +139,8 @@ public final class PortFlags {
   public static int getViewMtuBytes(int flags) {
     return (flags & (BELOW_SMALLEST_MTU | STALE)) != 0
         ? 0
-        : PathOverhead.getRequiredMtuBytes((flags & BELOW_LARGEST_MTU) != 0 ? Payload.IPV4 : Payload.ETHERNET, /* hasSegments= */ true);
+        : PathOverhead.getRequiredMtuBytes(
+            (flags & BELOW_LARGEST_MTU) != 0 ? Payload.IPV4 : Payload.ETHERNET,
+            /* hasSegments= */ true);
   }
 }

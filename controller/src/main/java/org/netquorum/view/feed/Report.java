@@ -1,11 +1,11 @@
 package org.netquorum.view.feed;
 
-import org.netquorum.model.ProbeResult;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.ProbeResult;
 import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 
