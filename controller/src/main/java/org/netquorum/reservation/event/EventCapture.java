@@ -1,5 +1,6 @@
 package org.netquorum.reservation.event;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.lang.ref.Reference;
@@ -15,26 +16,48 @@ import org.netquorum.reservation.wire.StoredEvents;
  * not reused until it is closed or unreachable; it must not be read after it is closed.
  */
 public final class EventCapture implements AutoCloseable {
-  private final StoredEvents header;
-  private final List<List<CapturedPage>> pagesByClass;
+  private final long lastNumber;
+  private final int peakRecordCount;
+
+  /** Those without a tenant come first, in the order of their classes. */
+  private final List<CapturedRing> rings;
+
   private volatile boolean isClosed;
 
-  EventCapture(StoredEvents header, List<List<CapturedPage>> pagesByClass) {
-    this.header = header;
-    this.pagesByClass = pagesByClass;
+  EventCapture(long lastNumber, int peakRecordCount, List<CapturedRing> rings) {
+    this.lastNumber = lastNumber;
+    this.peakRecordCount = peakRecordCount;
+    this.rings = rings;
   }
 
   public StoredEvents getHeader() {
-    return header;
+    StoredEvents.Builder header =
+        StoredEvents.newBuilder().setLastNumber(lastNumber).setPeakRecordCount(peakRecordCount);
+    for (CapturedRing ring : rings) {
+      ByteString tenant = ring.tenant();
+      if (tenant == null) {
+        header
+            .addPageCounts(ring.pages().size())
+            .addDiscardedUntilMillis(ring.discardedUntilMillis());
+      } else {
+        header
+            .addTenantRingsBuilder()
+            .setEventClass(ring.eventClass().ordinal())
+            .setTenant(tenant)
+            .setPageCount(ring.pages().size())
+            .setDiscardedUntilMillis(ring.discardedUntilMillis());
+      }
+    }
+    return header.build();
   }
 
   public long getLastNumber() {
-    return header.getLastNumber();
+    return lastNumber;
   }
 
   public void writePages(CodedOutputStream output) throws IOException {
     try {
-      for (CapturedPage page : pagesByClass.stream().flatMap(List::stream).toList()) {
+      for (CapturedPage page : rings.stream().flatMap(ring -> ring.pages().stream()).toList()) {
         output.writeUInt32NoTag(page.length());
         output.writeRawBytes(page.data(), 0, page.length());
       }
@@ -53,9 +76,8 @@ public final class EventCapture implements AutoCloseable {
         Comparator.comparingLong(cursor -> cursor.event.getNumber());
     var cursors = new PriorityQueue<>(isNewestFirst ? oldestFirst.reversed() : oldestFirst);
     try {
-      listOrdinals(filter)
-          .map(ordinal ->
-              new EventCursor(pagesByClass.get(ordinal), filter, isNewestFirst, firstNumber))
+      listRings(filter)
+          .map(ring -> new EventCursor(ring.pages(), filter, isNewestFirst, firstNumber))
           .filter(EventCursor::findNextEvent)
           .forEach(cursors::add);
       while (!cursors.isEmpty() && visitor.test(cursors.element().event)) {
@@ -71,11 +93,13 @@ public final class EventCapture implements AutoCloseable {
 
   /** Returns a bound on the times of the discarded events that may pass {@code filter}, or 0. */
   public long getDiscardedUntilMillis(EventFilter filter) {
-    return listOrdinals(filter).mapToLong(header::getDiscardedUntilMillis).reduce(0, Math::max);
+    return listRings(filter).mapToLong(CapturedRing::discardedUntilMillis).reduce(0, Math::max);
   }
 
-  private static Stream<Integer> listOrdinals(EventFilter filter) {
-    return EventClass.ALL.stream().filter(filter::mayAcceptClass).map(EventClass::ordinal);
+  private Stream<CapturedRing> listRings(EventFilter filter) {
+    List<EventClass> classes = EventClass.ALL.stream().filter(filter::mayAcceptClass).toList();
+    return rings.stream()
+        .filter(ring -> classes.contains(ring.eventClass()) && filter.mayAcceptTenant(ring.tenant()));
   }
 
   boolean isClosed() {

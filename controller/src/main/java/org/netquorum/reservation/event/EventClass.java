@@ -2,9 +2,10 @@ package org.netquorum.reservation.event;
 
 import java.util.List;
 import org.netquorum.model.DecisionCause;
+import org.netquorum.model.VersionRange;
 
 /**
- * The events that share a ring, and so can displace only each other. The limit of a ring grows with
+ * The events that share a limit, and so can displace only each other. That limit grows with
  * the number of records, since the size of a failure does. Ordinals are stored on disk.
  */
 enum EventClass {
@@ -18,6 +19,9 @@ enum EventClass {
   REQUEST(2, 64, 32);
 
   static final List<EventClass> ALL = List.of(values());
+
+  /** From cluster version 5 on, for 25,000 events of protected paths with UUIDs as their ids. */
+  private static final long MIN_RESERVATION_BYTES = 3 << 20;
 
   private final long minBytes;
   private final long bytesPerRecord;
@@ -38,7 +42,15 @@ enum EventClass {
         : RESTORATION;
   }
 
-  long computeLimitBytes(int peakRecordCount) {
-    return Math.clamp(bytesPerRecord * peakRecordCount, minBytes, maxBytes);
+  /** Returns whether the events are in {@link TenantRings}. */
+  boolean hasTenantRings(int clusterVersion) {
+    return bytesPerRecord > 0 && clusterVersion >= VersionRange.SECOND_VERSION;
+  }
+
+  long computeLimitBytes(int peakRecordCount, int clusterVersion) {
+    return Math.clamp(
+        bytesPerRecord * peakRecordCount,
+        hasTenantRings(clusterVersion) ? MIN_RESERVATION_BYTES : minBytes,
+        maxBytes);
   }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.event;
 
+import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -16,6 +17,7 @@ public final class EventFilter {
   private final Set<EventKind> kinds = EnumSet.allOf(EventKind.class);
   private final Set<DecisionCause> causes = EnumSet.allOf(DecisionCause.class);
   private byte @Nullable [] reservationId;
+  private @Nullable ByteString requiredTenant;
   private Predicate<EventReader> bodyTest = _ -> true;
 
   public EventFilter requireKind(Predicate<EventKind> test) {
@@ -36,6 +38,7 @@ public final class EventFilter {
   /** Keeps the events that belong to no reservation. */
   public EventFilter omitOtherTenants(String tenant) {
     byte[] name = tenant.getBytes(StandardCharsets.UTF_8);
+    requiredTenant = ByteString.copyFrom(name);
     bodyTest = bodyTest.and(event -> !event.getKind().isOfReservation() || event.hasTenant(name));
     return this;
   }
@@ -94,6 +97,11 @@ public final class EventFilter {
     return kinds.stream()
         .anyMatch(kind ->
             causes.stream().anyMatch(cause -> EventClass.classifyEvent(kind, cause) == eventClass));
+  }
+
+  /** {@code tenant} is null for a ring that may hold the events of any tenant. */
+  boolean mayAcceptTenant(@Nullable ByteString tenant) {
+    return tenant == null || requiredTenant == null || requiredTenant.equals(tenant);
   }
 
   boolean acceptsHead(EventReader event) {

@@ -2,25 +2,30 @@ package org.netquorum.reservation.event;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.wire.StoredEvents;
 
 /**
- * The events of one replica: a function of the applied log, in one bounded ring per {@link
- * EventClass}. Once a ring is full, recording a revision allocates no memory. One thread owns it.
+ * The events of one replica: a function of the applied log, with a limit per {@link
+ * EventClass}. Once a large ring is full, recording a revision allocates no memory. One thread owns it.
  */
 public final class EventHistory {
   public static final int NO_LINK = -1;
 
   private final boolean storesEvents;
   private final EventRing[] rings = new EventRing[EventClass.ALL.size()];
+  private final TenantRings[] tenantRings = new TenantRings[rings.length];
   private final EventWriter writer = new EventWriter();
   private final RevisionComparison comparison = new RevisionComparison();
   private final LinkFailures failures = new LinkFailures();
@@ -31,6 +36,8 @@ public final class EventHistory {
   /** It never decreases, so releasing reservations discards no event. */
   private int peakRecordCount;
 
+  private IntSupplier clusterVersion = VersionRange.SUPPORTED::max;
+
   public EventHistory() {
     this(/* storesEvents= */ true);
   }
@@ -38,6 +45,13 @@ public final class EventHistory {
   private EventHistory(boolean storesEvents) {
     this.storesEvents = storesEvents;
     Arrays.setAll(rings, _ -> new EventRing());
+    Arrays.setAll(
+        tenantRings, ordinal -> new TenantRings(EventClass.ALL.get(ordinal), rings[ordinal]));
+  }
+
+  /** Sets the source of the version whose formats and limits apply. */
+  public void setClusterVersion(IntSupplier version) {
+    clusterVersion = version;
   }
 
   /** Returns a history that stores nothing, but whose {@link #getLimitBytes} follows this one's. */
@@ -51,9 +65,13 @@ public final class EventHistory {
   public long getLimitBytes() {
     long limitBytes = 0;
     for (int ordinal = 0; ordinal < rings.length; ordinal++) {
-      limitBytes += EventClass.ALL.get(ordinal).computeLimitBytes(peakRecordCount);
+      limitBytes += computeLimitBytes(EventClass.ALL.get(ordinal));
     }
     return limitBytes;
+  }
+
+  private long computeLimitBytes(EventClass eventClass) {
+    return eventClass.computeLimitBytes(peakRecordCount, clusterVersion.getAsInt());
   }
 
   /**
@@ -93,7 +111,28 @@ public final class EventHistory {
     } else if (LinkFailures.isLinkFailure(writer.cause, writer.causeLink)) {
       countFailure(kind);
     }
-    writer.writeRevision(prepareRing(kind), kind, before, after, comparison);
+    writeRevision(kind, before, after);
+  }
+
+  private void writeRevision(EventKind kind, @Nullable EncodedRecord before, EncodedRecord after) {
+    int version = clusterVersion.getAsInt();
+    EventClass eventClass = EventClass.classifyEvent(kind, writer.cause);
+    if (!eventClass.hasTenantRings(version)) {
+      writer.writeRevision(prepareRing(kind), kind, before, after, comparison, version);
+      return;
+    }
+    TenantRings classRings = tenantRings[eventClass.ordinal()];
+    EventRing ring = classRings.startEvent(after, writer);
+    writer.writeRevision(ring, kind, before, after, comparison, version);
+    long limitBytes = computeLimitBytes(eventClass);
+    if (classRings.finishEvent(ring, limitBytes)) {
+      classRings.discardEvents(limitBytes, writer.timeMillis, hasOpenCapture());
+    }
+  }
+
+  private boolean hasOpenCapture() {
+    openCaptures.removeIf(EventCapture::isClosed);
+    return !openCaptures.isEmpty();
   }
 
   private void countFailure(EventKind kind) {
@@ -118,20 +157,19 @@ public final class EventHistory {
   private EventRing prepareRing(EventKind kind) {
     EventClass eventClass = EventClass.classifyEvent(kind, writer.cause);
     EventRing ring = rings[eventClass.ordinal()];
-    if (ring.needsPage()) {
+    if (ring.needsPage(EventRing.PAGE_BYTES)) {
       addPage(eventClass, ring);
     }
     return ring;
   }
 
   private void addPage(EventClass eventClass, EventRing ring) {
-    openCaptures.removeIf(EventCapture::isClosed);
     ring.addPage(
         writer.lastNumber + 1,
         writer.timeMillis,
         writer.revision,
-        eventClass.computeLimitBytes(peakRecordCount),
-        !openCaptures.isEmpty());
+        computeLimitBytes(eventClass),
+        hasOpenCapture());
     if (eventClass == EventClass.LINK_FAILURE) {
       failures.removeDiscardedFailures();
     }
@@ -139,17 +177,14 @@ public final class EventHistory {
 
   /** Returns the current events for any one thread, in time proportional to their pages. */
   public EventCapture captureEvents() {
-    StoredEvents.Builder header =
-        StoredEvents.newBuilder()
-            .setLastNumber(writer.lastNumber)
-            .setPeakRecordCount(peakRecordCount);
-    var pagesByClass = Arrays.stream(rings).map(EventRing::capturePages).toList();
-    for (int ordinal = 0; ordinal < rings.length; ordinal++) {
-      header
-          .addPageCounts(pagesByClass.get(ordinal).size())
-          .addDiscardedUntilMillis(rings[ordinal].getDiscardedUntilMillis());
+    List<CapturedRing> capturedRings = new ArrayList<>();
+    for (EventClass eventClass : EventClass.ALL) {
+      capturedRings.add(rings[eventClass.ordinal()].captureRing(eventClass, /* tenant= */ null));
     }
-    EventCapture capture = new EventCapture(header.build(), pagesByClass);
+    for (TenantRings classRings : tenantRings) {
+      classRings.captureRings(capturedRings);
+    }
+    EventCapture capture = new EventCapture(writer.lastNumber, peakRecordCount, capturedRings);
     openCaptures.removeIf(EventCapture::isClosed);
     openCaptures.add(capture);
     return capture;
@@ -167,6 +202,14 @@ public final class EventHistory {
           loadFailures(page);
         }
       }
+    }
+    for (StoredEvents.TenantRing stored : header.getTenantRingsList()) {
+      List<byte[]> pages = new ArrayList<>();
+      while (pages.size() < stored.getPageCount()) {
+        pages.add(input.readByteArray());
+      }
+      tenantRings[stored.getEventClass()].loadRing(
+          stored.getTenant(), pages, stored.getDiscardedUntilMillis());
     }
   }
 

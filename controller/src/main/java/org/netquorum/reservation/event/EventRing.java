@@ -1,15 +1,19 @@
 package org.netquorum.reservation.event;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The newest events of one {@link EventClass}, in pages that are discarded as a whole. */
+/** A sequence of events of one {@link EventClass}, in pages that are discarded as a whole. */
 final class EventRing {
-  /** A page ends with the event that reaches this size. */
-  private static final int PAGE_BYTES = 62 << 10;
+  /** A page ends at the latest with the event that reaches this size. */
+  static final int PAGE_BYTES = 62 << 10;
 
-  private static final int ARRAY_BYTES = 64 << 10;
+  static final int ARRAY_BYTES = 64 << 10;
+
+  /** The objects of a page, and of its capture. */
+  private static final int PAGE_OVERHEAD_BYTES = 64;
 
   static final class Page {
     byte[] data;
@@ -41,15 +45,26 @@ final class EventRing {
 
   private long discardedUntilMillis;
 
-  boolean needsPage() {
-    return pages.isEmpty() || pages.getLast().length >= PAGE_BYTES;
+  boolean needsPage(int pageBytes) {
+    return pages.isEmpty() || pages.getLast().length >= pageBytes;
+  }
+
+  long getClosedBytes() {
+    return closedBytes;
+  }
+
+  /** Returns the size of all pages. It does not depend on the capacity of their arrays. */
+  long getByteCount() {
+    return pages.isEmpty()
+        ? 0
+        : closedBytes + pages.getLast().length + (long) PAGE_OVERHEAD_BYTES * pages.size();
   }
 
   /** Returns the last page, with space for {@code byteCount} further bytes. */
   Page getLastPage(int byteCount) {
     Page page = pages.getLast();
     if (page.length + byteCount > page.data.length) {
-      page.data = Arrays.copyOf(page.data, page.length + byteCount);
+      page.data = Arrays.copyOf(page.data, Math.max(page.length + byteCount, Math.min(2 * page.length, ARRAY_BYTES)));
     }
     return page;
   }
@@ -60,45 +75,62 @@ final class EventRing {
    */
   void addPage(
       long number, long timeMillis, long revision, long limitBytes, boolean hasOpenCapture) {
-    closedBytes += pages.isEmpty() ? 0 : pages.getLast().length;
     byte[] data = null;
-    while (closedBytes + ARRAY_BYTES > limitBytes) {
-      Page oldest = pages.removeFirst();
-      oldest.isDiscarded = true;
-      closedBytes -= oldest.length;
-      discardedUntilMillis =
-          pages.isEmpty()
-              ? timeMillis
-              : EventFormat.readLong(pages.getFirst().data, EventFormat.PAGE_TIME);
-      data = hasOpenCapture || oldest.data.length != ARRAY_BYTES ? null : oldest.data;
+    while (!pages.isEmpty() && closedBytes + pages.getLast().length + ARRAY_BYTES > limitBytes) {
+      byte[] discarded = discardOldestPage(timeMillis);
+      data = hasOpenCapture || discarded.length != ARRAY_BYTES ? null : discarded;
     }
-    Page page =
-        new Page(data == null ? new byte[ARRAY_BYTES] : data, EventFormat.PAGE_HEADER_BYTES);
-    EventFormat.LONG.set(page.data, EventFormat.PAGE_NUMBER, number);
-    EventFormat.LONG.set(page.data, EventFormat.PAGE_TIME, timeMillis);
-    EventFormat.LONG.set(page.data, EventFormat.PAGE_REVISION, revision);
-    pages.add(page);
+    startPage(data == null ? new byte[ARRAY_BYTES] : data, number, timeMillis, revision);
+  }
+
+  /** Returns the array of the page. {@code timeMillis} is at least the time of every event. */
+  byte[] discardOldestPage(long timeMillis) {
+    Page oldest = pages.removeFirst();
+    oldest.isDiscarded = true;
+    closedBytes -= pages.isEmpty() ? 0 : oldest.length;
+    discardedUntilMillis =
+        pages.isEmpty()
+            ? timeMillis
+            : EventFormat.readLong(pages.getFirst().data, EventFormat.PAGE_TIME);
+    return oldest.data;
+  }
+
+  /** Starts a page in {@code data}, whose first event has these values. */
+  void startPage(byte[] data, long number, long timeMillis, long revision) {
+    EventFormat.LONG.set(data, EventFormat.PAGE_NUMBER, number);
+    EventFormat.LONG.set(data, EventFormat.PAGE_TIME, timeMillis);
+    EventFormat.LONG.set(data, EventFormat.PAGE_REVISION, revision);
+    appendPage(new Page(data, EventFormat.PAGE_HEADER_BYTES));
   }
 
   /** Appends a page of a snapshot. */
   Page loadPage(byte[] data) {
-    closedBytes += pages.isEmpty() ? 0 : pages.getLast().length;
-    pages.add(new Page(Arrays.copyOf(data, Math.max(ARRAY_BYTES, data.length)), data.length));
+    appendPage(new Page(data, data.length));
     return pages.getLast();
+  }
+
+  private void appendPage(Page page) {
+    Page last = pages.peekLast();
+    if (last != null) {
+      closedBytes += last.length;
+      if (last.length < PAGE_BYTES && last.length < last.data.length) {
+        last.data = Arrays.copyOf(last.data, last.length);
+      }
+    }
+    pages.add(page);
   }
 
   void setDiscardedUntilMillis(long timeMillis) {
     discardedUntilMillis = timeMillis;
   }
 
-  /** Returns an upper bound on the times of the discarded events, or 0 without any. */
-  long getDiscardedUntilMillis() {
-    return discardedUntilMillis;
-  }
-
   /** Returns the used part of each page, oldest first, without copying it. */
-  List<CapturedPage> capturePages() {
+  CapturedRing captureRing(EventClass eventClass, @Nullable ByteString tenant) {
     pages.forEach(page -> page.isCaptured = true);
-    return pages.stream().map(page -> new CapturedPage(page.data, page.length)).toList();
+    return new CapturedRing(
+        eventClass,
+        tenant,
+        pages.stream().map(page -> new CapturedPage(page.data, page.length)).toList(),
+        discardedUntilMillis);
   }
 }

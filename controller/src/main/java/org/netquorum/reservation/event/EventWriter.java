@@ -26,8 +26,9 @@ final class EventWriter {
       EventKind kind,
       @Nullable EncodedRecord before,
       EncodedRecord after,
-      RevisionComparison paths) {
-    byte[] details = RevisionComparison.encodeEdit(before, after);
+      RevisionComparison paths,
+      int clusterVersion) {
+    byte[] details = RevisionComparison.encodeEdit(before, after, clusterVersion);
     int fieldCount = after.getLength() + (before == null ? 0 : before.getLength());
     EventRing.Page page =
         ring.getLastPage(MAX_FIXED_BYTES + Integer.BYTES * fieldCount + details.length);

@@ -25,16 +25,18 @@ public final class InventoryEvents {
 
   private final Inventory base;
   private final Inventory target;
+  private final int clusterVersion;
 
-  private InventoryEvents(Inventory base, Inventory target) {
+  private InventoryEvents(Inventory base, Inventory target, int clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.base = base;
     this.target = target;
   }
 
   /** {@code target} is the result of applying {@code change} to {@code base}. */
   public static List<OperatorEvent> listEvents(
-      Inventory base, Inventory target, InventoryChange change) {
-    InventoryEvents comparison = new InventoryEvents(base, target);
+      Inventory base, Inventory target, InventoryChange change, int clusterVersion) {
+    InventoryEvents comparison = new InventoryEvents(base, target, clusterVersion);
     if (base.getSwitchCount() == 0 && target.getSwitchCount() > 0) {
       return List.of(comparison.compareTotals());
     }
@@ -61,24 +63,25 @@ public final class InventoryEvents {
   public static List<OperatorEvent> listTenantEvents(
       Function<String, @Nullable StoredTenant> before,
       Function<String, @Nullable StoredTenant> after,
-      InventoryChange change) {
+      InventoryChange change,
+      int clusterVersion) {
     return Stream.concat(
             change.getRemovedTenantsList().stream(),
             change.getTenantsList().stream().map(StoredTenant::getName))
         .filter(name -> !Objects.equals(before.apply(name), after.apply(name)))
-        .map(name -> compareTenant(name, before.apply(name), after.apply(name)))
+        .map(name -> compareTenant(name, before.apply(name), after.apply(name), clusterVersion))
         .toList();
   }
 
   private static OperatorEvent compareTenant(
-      String name, @Nullable StoredTenant before, @Nullable StoredTenant after) {
+      String name, @Nullable StoredTenant before, @Nullable StoredTenant after, int clusterVersion) {
     return new OperatorEvent(
         before == null
             ? EventKind.TENANT_ADDED
             : after == null ? EventKind.TENANT_REMOVED : EventKind.TENANT_CHANGED,
         name,
         EventHistory.NO_LINK,
-        new FieldChanges<>(before, after)
+        new FieldChanges<>(before, after, clusterVersion)
             .compareField("max_mbps", tenant -> tenant.hasMaxMbps() ? tenant.getMaxMbps() : null)
             .compareField(
                 "max_reservations",
@@ -128,7 +131,7 @@ public final class InventoryEvents {
     Function<Inventory, SwitchAttributes> attributes =
         inventory -> inventory.getSwitchAttributes(index);
     EventDetails.Builder details =
-        new FieldChanges<>(before, after)
+        new FieldChanges<>(before, after, clusterVersion)
             .compareField(
                 "dpid", inventory -> Long.toUnsignedString(inventory.getSwitch(index).dpid()))
             .compareField("region", inventory -> inventory.getSwitch(index).region())
@@ -174,7 +177,7 @@ public final class InventoryEvents {
             ? EventKind.LINK_ADDED
             : after == null ? EventKind.LINK_REMOVED : EventKind.LINK_CHANGED,
         link,
-        new FieldChanges<>(before, after)
+        new FieldChanges<>(before, after, clusterVersion)
             .compareField("capacity_mbps", inventory -> inventory.getCapacityMbps(link))
             .compareField("delay_us", inventory -> inventory.getDelayMicros(link))
             .compareField(

@@ -68,11 +68,11 @@ final class RevisionComparison {
   }
 
   /** Returns the serialized {@code EventDetails} of an edit, which is otherwise empty. */
-  static byte[] encodeEdit(@Nullable EncodedRecord before, EncodedRecord after) {
+  static byte[] encodeEdit(@Nullable EncodedRecord before, EncodedRecord after, int clusterVersion) {
     if (before == null || before.hasSameDemand(after)) {
       return ByteArrays.EMPTY_ARRAY;
     }
-    return new FieldChanges<>(before.decodeDemand(), after.decodeDemand())
+    return new FieldChanges<>(before.decodeDemand(), after.decodeDemand(), clusterVersion)
         .compareField("max_delay_us", demand -> demand.maxDelayMicros())
         .compareField("priority", demand -> demand.options().priority())
         .compareField("protection", demand -> demand.options().protection())

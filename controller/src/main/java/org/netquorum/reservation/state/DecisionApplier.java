@@ -493,12 +493,12 @@ final class DecisionApplier {
           previous.withChanges(
               inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList(), sequence);
       InventoryEvents.listTenantEvents(
-              previous::findTenant, state.tenants::findTenant, inventoryChange)
+              previous::findTenant, state.tenants::findTenant, inventoryChange, state.clusterVersion)
           .forEach(state.events::recordEvent);
     }
     store.setBookings(bookings);
     if (state.events.isRecording()) {
-      InventoryEvents.listEvents(base, inventory, inventoryChange)
+      InventoryEvents.listEvents(base, inventory, inventoryChange, state.clusterVersion)
           .forEach(state.events::recordEvent);
     }
     if (!inventory.sharesGraph(base)) {

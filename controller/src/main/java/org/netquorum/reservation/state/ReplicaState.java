@@ -85,6 +85,7 @@ public final class ReplicaState {
     this.cancelledReserves = cancelledReserves;
     this.uploads = uploads;
     this.events = events;
+    events.setClusterVersion(this::getClusterVersion);
     prefetcher = new BlockPrefetcher(store, history);
     applier = new DecisionApplier(this, observer);
   }

@@ -19,11 +19,14 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LegRole;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.event.EventCapture;
 import org.netquorum.reservation.event.EventFilter;
 import org.netquorum.reservation.event.EventKind;
 import org.netquorum.reservation.event.EventReader;
+import org.netquorum.reservation.wire.EventDetails;
 import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.StoredTenant;
 import org.netquorum.reservation.wire.StoredSwitchAttributes;
 
 /** The bounds of the events, and their snapshots. {@code EventTest} has their API. */
@@ -129,7 +132,95 @@ class EventHistoryTest {
     assertTrue(times.size() > 30_000 && times.size() < 100_000, "count " + times.size());
     assertEquals(LongStream.range(times.getFirst(), timeMillis).boxed().toList(), times);
     assertEquals(times.getFirst(), getDiscardedUntilMillis(new EventFilter()));
+    assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 3 << 20);
+  }
+
+  private int createTenantRecord(String tenant, String id) {
+    int slot = fixture.state.findFreeSlot();
+    fixture.writer.addCreate(
+        slot,
+        tenant + ":" + id,
+        new Demand(0, 5, 1000, null).withTenant(tenant),
+        fixture.state.findFreeBindingLabel(0),
+        1,
+        FIRST_PATH,
+        fixture.state.findFreeLabels(FIRST_PATH),
+        false);
+    applyDecision(DecisionCause.REQUEST, DecisionContext.NO_LINK);
+    return slot;
+  }
+
+  /** LOSS-690. */
+  @Test
+  void busyTenantsDisplaceOnlyTheirOwnEventsAlsoAfterASnapshot() throws IOException {
+    for (int index = 0; index < 1000; index++) {
+      resizeRepeatedly(createTenantRecord("quiet" + index, "r"), 4);
+    }
+    int first = createTenantRecord("first", "r");
+    int second = createRecord("second");
+    resizeRepeatedly(first, 100_000);
+    otherReplicas.add(DecisionFixture.readSnapshot(DecisionFixture.writeSnapshot(fixture.state)));
+    resizeRepeatedly(second, 100_000);
+
+    for (int index = 0; index < 1000; index++) {
+      EventFilter filter = new EventFilter().omitOtherTenants("quiet" + index);
+      assertEquals(5, listEvents(filter, EventReader::getKind).size());
+      assertEquals(0, getDiscardedUntilMillis(filter));
+    }
+    for (String tenant : List.of("first", "")) {
+      EventFilter filter = new EventFilter().omitOtherTenants(tenant);
+      List<Long> times = listEvents(filter, EventReader::getTimeMillis);
+      assertTrue(times.size() > 15_000, "count " + times.size());
+      assertEquals(times.getFirst(), getDiscardedUntilMillis(filter));
+    }
+    assertEquals(
+        DecisionFixture.writeSnapshot(fixture.state),
+        DecisionFixture.writeSnapshot(otherReplicas.getFirst().getState()));
+  }
+
+  /** LOSS-690. */
+  @Test
+  void writesWithLongIdsAreKeptAsPromised() {
+    resizeRepeatedly(createTenantRecord("tenant", "u".repeat(60)), 60_000);
+    int count = listEvents(new EventFilter(), EventReader::getKind).size();
+    assertTrue(count >= 25_000, "count " + count);
+  }
+
+  @Test
+  void eventsOfVersion4AreKeptUntilNewOnesDisplaceThem() throws IOException {
+    fixture.state.clusterVersion = VersionRange.FIRST_VERSION;
+    int slot = createTenantRecord("tenant", "r");
+    resizeRepeatedly(slot, 100_000);
     assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 2 << 20);
+    EventFilter filter = new EventFilter().omitOtherTenants("tenant");
+    int oldCount = listEvents(filter, EventReader::getKind).size();
+
+    fixture.writer.addRaiseVersion(VersionRange.SECOND_VERSION);
+    applyDecision(DecisionCause.MAINTENANCE, DecisionContext.NO_LINK);
+    resizeRepeatedly(slot, 10);
+    assertEquals(oldCount + 10, listEvents(filter, EventReader::getKind).size());
+    for (int round = 0; round < 3; round++) {
+      resizeRepeatedly(slot, 30_000);
+      List<Long> numbers = listEvents(filter, EventReader::getNumber);
+      assertEquals(numbers.getLast() - numbers.getFirst() + 1, numbers.size());
+      assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 3 << 20);
+    }
+  }
+
+  /** LOSS-690. */
+  @Test
+  void changeOfALongListStoresOnlyItsDifference() {
+    StoredTenant.Builder tenant = StoredTenant.newBuilder().setName("acme");
+    for (int port = 1; port <= 1500; port++) {
+      tenant.addEndpointSwitches("s1").addEndpointPorts(port);
+      changeInventory(InventoryChange.newBuilder().addTenants(tenant));
+    }
+    List<EventDetails.Change> changes =
+        listEvents(new EventFilter(), event -> event.decodeDetails().getChanges(0));
+    assertEquals(1500, changes.size());
+    assertEquals("s1:1, s1:2", changes.get(1).getNewValue());
+    assertEquals("...", changes.getLast().getOldValue());
+    assertEquals("..., s1:1500", changes.getLast().getNewValue());
   }
 
   @Test
