@@ -17,6 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +115,25 @@ class TokenTest {
     }
     createToken("café", "reader");
     assertEquals("UNAUTHENTICATED", getReason("c1", secret, "status"));
+  }
+
+  /** SECURITY-618. */
+  @Test
+  void revocationEndsAnOpenLongPoll() throws Exception {
+    String secret = createToken("poller", "reader");
+    String sessionToken =
+        waitUntil(
+                () -> cluster.sendRequest("c1", secret, "GET", "topology", ""),
+                reply -> reply.has("session_token"))
+            .get("session_token")
+            .asText();
+    var poll =
+        new FutureTask<>(() ->
+            getReason("c1", secret, "topology?wait_for_change_ms=20000&session_token=" + sessionToken));
+    Thread.startVirtualThread(poll);
+    assertThrows(TimeoutException.class, () -> poll.get(1, TimeUnit.SECONDS));
+    sendRequest("DELETE", "tokens/poller", "");
+    assertEquals("UNAUTHENTICATED", poll.get());
   }
 
   @Test

@@ -35,6 +35,7 @@ class PriorityGrantTest extends ThreeRouteFixture {
             createEdit().setBandwidthMbps(1000),
             createEdit().setMaxDelayUs(9000),
             createEdit().setProtection(Protection.STANDBY),
+            createEdit().setProtection(Protection.NONE),
             createEdit().setExclude(Exclusions.newBuilder().addSwitches("y")))) {
       assertCallRefused(
           Reason.PERMISSION_DENIED,

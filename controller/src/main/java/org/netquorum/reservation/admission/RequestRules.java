@@ -378,9 +378,10 @@ final class RequestRules {
     Resize resize = createResize(request, stored);
     ReservationRecord record = resize.record();
     long bandwidthMbps = resize.bandwidthMbps();
-    // Otherwise a later restoration would preempt for what this token has asked.
+    // Otherwise a later restoration would preempt for what this token has asked, or the token
+    // would remove a protection that it cannot set again.
     if (record.demand().options().priority() < request.getHighestPriority()
-        && (bandwidthMbps > stored.bandwidthMbps() || resize.edit().constrainsPath())) {
+        && (bandwidthMbps > stored.bandwidthMbps() || resize.edit().constrainsPath() || resize.edit().protection() != null)) {
       return Outcome.PRIORITY_DENIED;
     }
     Outcome tenantRefusal =

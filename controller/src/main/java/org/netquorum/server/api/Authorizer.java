@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ import org.netquorum.token.wire.TokenRecord;
 
 /**
  * Checks bearer tokens against the role that a request needs: before its body is parsed, again
- * before it runs, and for as long as a stream is open.
+ * before it runs, and for as long as a stream or a read is open.
  */
 final class Authorizer implements ServerInterceptor {
   private static final String SCHEME = "Bearer ";
@@ -161,9 +162,7 @@ final class Authorizer implements ServerInterceptor {
       CallTracker.closeCall(call, refusal);
       return new ServerCall.Listener<>() {};
     }
-    if (!method.getType().serverSendsOneMessage()) {
-      cancelOnRevocation(caller, ServiceRequestContext.current());
-    }
+    cancelOnRevocation(caller, method, ServiceRequestContext.current(), ApiException::toStatusException);
     if (!method.getType().clientSendsOneMessage()) {
       return next.startCall(call, headers); // CallStream authorizes each of its calls.
     }
@@ -182,13 +181,18 @@ final class Authorizer implements ServerInterceptor {
     };
   }
 
-  private static void cancelOnRevocation(Caller caller, ServiceRequestContext context) {
+  /** Spares a write, which could still take effect. Admission checks its token instead. */
+  static void cancelOnRevocation(
+      Caller caller, MethodDescriptor<?, ?> method, ServiceRequestContext context, Function<ApiException, Throwable> convertError) {
+    if (method.getType().serverSendsOneMessage() && getRequiredRole(method) != Role.READER) {
+      return;
+    }
     Runnable checkToken =
         () -> {
           try {
             caller.requireRole(Role.READER, false);
           } catch (ApiException refusal) {
-            context.cancel(refusal.toStatusException());
+            context.cancel(convertError.apply(refusal));
           }
         };
     Future<?> timer =

@@ -1,0 +1,13 @@
+# SECURITY-620: a token that lacks a reservation's priority removes its protection
+
+**Found by** an independent model tester of the API.
+
+**How it showed.** A token of priority 4 set `protection: NONE` on a reservation of priority 0, and could not set it back.
+
+**Cause.** The check reused `DemandEdit.constrainsPath`, which answers another question: whether the paths must be examined.
+
+**Fix.** Any edit that sets `protection` needs the priority. Such a token can still lower the priority or release the reservation, since both belong to its tenant and take nothing from others.
+
+**Test.** `PriorityGrantTest`.
+
+**Cost.** None.
