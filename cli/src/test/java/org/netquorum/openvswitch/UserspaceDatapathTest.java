@@ -2,6 +2,8 @@ package org.netquorum.openvswitch;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.openvswitch.DiamondNetwork.LONG_PATH;
 import static org.netquorum.openvswitch.DiamondNetwork.SHORT_PATH;
 import static org.netquorum.openvswitch.DiamondNetwork.SWITCHES;
@@ -20,6 +22,7 @@ import org.netquorum.api.GetOwnerRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.LinkLoad;
 import org.netquorum.api.Match;
+import org.netquorum.api.MoveForeignRulesRequest;
 import org.netquorum.api.Protection;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
@@ -28,6 +31,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.api.ViewRequest;
 import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.model.Member;
 import org.netquorum.openvswitch.Testbed.FrameStream;
 
@@ -52,6 +56,23 @@ class UserspaceDatapathTest extends ServiceContract {
   void portFailureMovesTheReservation(String failureScript, String repairScript) throws Exception {
     assertRestoredAfter(() -> changeNetwork("s2", failureScript, repairScript));
     waitUntil(() -> network.listRules("s2"), List::isEmpty);
+  }
+
+  /** LOSS-660. */
+  @Test
+  void groupThatReturnsPacketsToTableZeroPreventsTheMove() throws Exception {
+    String ofctl = "ovs-ofctl -O OpenFlow13 ";
+    String group = " s2 'group_id=7,type=all,bucket=output:21,bucket=resubmit(,%d)'";
+    changeNetwork(
+        "s2",
+        ofctl + "add-group" + group.formatted(0) + " && " + ofctl + "add-flow s2 in_port=20,actions=group:7",
+        ofctl + "del-groups s2 group_id=7");
+    var request = MoveForeignRulesRequest.newBuilder().setId("s2").setDryRun(true).build();
+    String message =
+        assertThrows(NetquorumException.class, () -> client.moveForeignRules(request)).getMessage();
+    assertTrue(message.contains("the group 7 returns packets to table 0"), message);
+    network.runOfctl("s2", "mod-group" + group.formatted(5));
+    assertEquals(1, client.moveForeignRules(request).getRuleCount());
   }
 
   @Test
