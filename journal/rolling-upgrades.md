@@ -55,4 +55,5 @@ So it rises early, and falls again once a later term has committed without the f
 
 A leader does not check its own `min`. That matters only if a release that has dropped the old version is installed on a host whose manifest rose for a finalization that never committed.
 
-Both sides of these tests are the same code, so they prove the mechanism and not the compatibility of a future format. The next release needs one test beside the real 0.4.0.
+Both sides of these tests are the same code, so they prove only the mechanism. `MixedReleaseTest` runs the real 0.4.0 beside this build, with either as the leader and as the origin of every kind of write, through a rollback and the finalization. After each stage, the snapshots of all three replicas must be equal byte for byte.
+`ReleaseUpgradeTest.rollingUpgradeRollbackAndFinalizationLoseNoFrame` does the same with frames on Open vSwitch.

@@ -22,12 +22,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,13 +37,10 @@ import org.netquorum.local.LocalCluster;
 import org.netquorum.local.TestMembers;
 import org.netquorum.model.Member;
 import org.netquorum.openvswitch.Testbed.FrameStream;
+import org.netquorum.operations.Prerequisites;
 
-/**
- * Upgrades the real release 0.3.0 to this build while frames flow. It needs that release, so it
- * runs only with {@code -Dnetquorum.oldLauncher=PATH/bin/netquorum} (journal/path-conversion.md).
- */
+/** Upgrades real earlier releases to this build while frames flow. */
 @Tag("datapath")
-@EnabledIfSystemProperty(named = "netquorum.oldLauncher", matches = ".+")
 class ReleaseUpgradeTest {
   private static final String NEW_LAUNCHER =
       System.getProperty("netquorum.home") + "/bin/netquorum";
@@ -62,10 +58,13 @@ class ReleaseUpgradeTest {
           "priority=9,in_port=10,mpls,mpls_label=700000,actions=output:11",
           "table=1,actions=output:11");
 
-  private final List<Process> controllers = new ArrayList<>();
+  private static final List<String> CONTROLLERS = List.of("c1", "c2", "c3");
+
+  private final Map<String, Process> controllersById = new HashMap<>();
+  private final Map<String, String> urlsById = new HashMap<>();
   private final Map<String, String> environment = new HashMap<>();
   private final Map<FrameStream, String> hostsByStream = new LinkedHashMap<>();
-  private String launcher = System.getProperty("netquorum.oldLauncher");
+  private String launcher;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -83,10 +82,17 @@ class ReleaseUpgradeTest {
   @ParameterizedTest
   @EnumSource
   void upgradeAndConversionLoseNoFrameAndNoForeignRule(Datapath datapath) throws Exception {
-    // The launcher builds before any frame flows.
-    assertEquals(0, new ProcessBuilder(NEW_LAUNCHER, "--version").start().waitFor());
-    startOldCluster(datapath);
-    startTraffic();
+    startOldCluster("0.3.0", datapath);
+    for (Link link : DiamondNetwork.createTopology().getLinksList()) {
+      setOldMtu(link.getSource(), link.getSourcePort());
+      setOldMtu(link.getTarget(), link.getTargetPort());
+    }
+    network.runOfctl("s1", "add-meter s1 meter=500,kbps,band=type=drop,rate=9000");
+    FOREIGN_RULES.forEach(rule -> network.runOfctl("s1", "add-flow s1 '" + rule + "'"));
+    loadTopology();
+    waitUntil(() -> network.listStaticRules("s1").toString(), text -> text.contains("priority=8,"));
+    startReservedTraffic();
+    startForeignTraffic();
     List<String> foreignRules = listForeignRules();
     assertEquals(FOREIGN_RULES.size() + 1, foreignRules.size(), foreignRules::toString);
     assertEquals(4, listPerHopRules().size());
@@ -94,6 +100,7 @@ class ReleaseUpgradeTest {
     stopControllers();
     launcher = NEW_LAUNCHER;
     startControllers();
+    runSuccessfully("finalize-upgrade --timeout 120");
     waitUntil(this::listPerHopRules, List::isEmpty);
     waitForFrames(5);
     assertEquals(foreignRules, listForeignRules());
@@ -104,6 +111,47 @@ class ReleaseUpgradeTest {
     assertTrue(listForeignRules().contains(foreignRules.getLast()), "the foreign meter changed");
     assertEquals(
         4, runSuccessfully("list").lines().filter(line -> line.contains("INSTALLED")).count());
+    assertNoFrameLost();
+  }
+
+  @Test
+  void rollingUpgradeRollbackAndFinalizationLoseNoFrame() throws Exception {
+    startOldCluster("0.4.0", Datapath.USERSPACE);
+    String oldLauncher = launcher;
+    loadTopology();
+    reservePath(
+        "ethernet --payload ethernet --protection standby --source s1 --destination s4 --in-port 10 --vlan 8 --egress-port 11 --egress-vlan 8",
+        1);
+    startStream("h1", createFrame(VLAN_8), "h3");
+    startReservedTraffic();
+    waitForFrames(2);
+
+    // Each restart moves the switches of that controller to the others.
+    for (String nextLauncher : List.of(NEW_LAUNCHER, oldLauncher, NEW_LAUNCHER)) {
+      launcher = nextLauncher;
+      for (String id : CONTROLLERS) {
+        waitUntil(() -> createCommand("drain " + id).start().waitFor(), status -> status == 0);
+        controllersById.get(id).destroyForcibly().onExit().join();
+        startController(id);
+        waitUntilHealthy(id);
+      }
+    }
+    runSuccessfully("finalize-upgrade");
+    waitForFrames(5);
+    waitUntilHealthy("c1");
+    waitUntil(
+        () -> runCommand("list").lines().filter(line -> line.contains("INSTALLED")).count(),
+        count -> count == 5);
+    assertNoFrameLost();
+  }
+
+  private void waitUntilHealthy(String id) throws Exception {
+    waitUntil(
+        () -> runCommand("status --url " + urlsById.get(id)),
+        output -> output.contains("4 (0 down, 4 fresh") && !output.contains("problems:"));
+  }
+
+  private void assertNoFrameLost() throws Exception {
     waitForFrames(5);
     for (var entry : hostsByStream.entrySet()) {
       if (entry.getValue().equals(NO_HOST)) {
@@ -111,22 +159,25 @@ class ReleaseUpgradeTest {
       } else {
         stopAndAssertDelivered(entry.getValue(), entry.getKey());
       }
-      System.out.println(datapath + ": " + entry.getKey().countFrames());
     }
   }
 
   /** On the kernel datapath, the switches use the shared certificate that the old init writes. */
-  private void startOldCluster(Datapath datapath) throws Exception {
+  private void startOldCluster(String version, Datapath datapath) throws Exception {
+    launcher = Prerequisites.requireRelease(version).toString();
+    // The launcher builds before any frame flows.
+    assertEquals(0, new ProcessBuilder(NEW_LAUNCHER, "--version").start().waitFor());
     testbed = new Testbed(datapath, directory);
     boolean usesTls = datapath == Datapath.KERNEL;
     List<Member> members = TestMembers.createMembers(3, "west");
     writeInputFiles(members);
     runSuccessfully("init controllers.json --directory cluster" + (usesTls ? "" : " --insecure"));
-    environment.put(
-        "NETQUORUM_URL",
-        members.stream()
-            .map(member -> (usesTls ? "https" : "http") + "://127.0.0.1:" + member.apiPort())
-            .collect(Collectors.joining(",")));
+    for (Member member : members) {
+      urlsById.put(
+          Member.formatId(member.id()),
+          (usesTls ? "https" : "http") + "://127.0.0.1:" + member.apiPort());
+    }
+    environment.put("NETQUORUM_URL", String.join(",", urlsById.values()));
     if (usesTls) {
       environment.put("NETQUORUM_AUTHORITY", "cluster/client/authority.pem");
       environment.put("NETQUORUM_TOKEN_FILE", "cluster/client/operator.token");
@@ -141,18 +192,14 @@ class ReleaseUpgradeTest {
     }
     startControllers();
     network = new DiamondNetwork(testbed, datapath, targets);
-    for (Link link : DiamondNetwork.createTopology().getLinksList()) {
-      setOldMtu(link.getSource(), link.getSourcePort());
-      setOldMtu(link.getTarget(), link.getTargetPort());
-    }
     if (datapath == Datapath.USERSPACE) {
       testbed.enlargeSwitchBuffers();
     }
-    network.runOfctl("s1", "add-meter s1 meter=500,kbps,band=type=drop,rate=9000");
-    FOREIGN_RULES.forEach(rule -> network.runOfctl("s1", "add-flow s1 '" + rule + "'"));
+  }
+
+  private void loadTopology() throws Exception {
     runSuccessfully("topology load network.json --timeout 120");
     waitUntil(() -> runCommand("status"), output -> output.contains("4 (0 down, 4 fresh"));
-    waitUntil(() -> network.listStaticRules("s1").toString(), text -> text.contains("priority=8,"));
   }
 
   private void writeInputFiles(List<Member> members) throws IOException {
@@ -168,7 +215,7 @@ class ReleaseUpgradeTest {
         switchId, "ovs-vsctl set interface %s-%d mtu_request=1520".formatted(switchId, port));
   }
 
-  private void startTraffic() throws Exception {
+  private void startReservedTraffic() throws Exception {
     reservePath("first --source s1 --destination s4 --in-port 10 --vlan 7 --egress-port 10", 1);
     reservePath("second --source s1 --destination s4 --in-port 10 --vlan 6 --egress-port 11", 1);
     reservePath("reverse --source s4 --destination s1 --in-port 10 --egress-port 10", 1);
@@ -177,7 +224,10 @@ class ReleaseUpgradeTest {
     startStream("h1", createFrame("81000006"), "h3");
     startStream("h2", createFrame(), "h1");
     startStream("h4", createFrame(), "h3");
-    // The foreign rules forward three streams, and drop two.
+  }
+
+  /** The foreign rules forward three streams, and drop two. */
+  private void startForeignTraffic() throws Exception {
     startStream("h1", createFrame(), "h4");
     startStream("h1", createFrame(VLAN_8), "h4");
     startStream("h1", createLabeledFrame(700_000), "h4");
@@ -222,18 +272,23 @@ class ReleaseUpgradeTest {
   }
 
   private void startControllers() throws IOException {
-    for (String id : List.of("c1", "c2", "c3")) {
-      controllers.add(
-          createCommand("controller --config cluster/" + id + "/config.json")
-              .redirectOutput(
-                  ProcessBuilder.Redirect.appendTo(directory.resolve(id + ".log").toFile()))
-              .start());
+    for (String id : CONTROLLERS) {
+      startController(id);
     }
   }
 
+  private void startController(String id) throws IOException {
+    controllersById.put(
+        id,
+        createCommand("controller --config cluster/" + id + "/config.json")
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve(id + ".log").toFile()))
+            .start());
+  }
+
   private void stopControllers() {
-    controllers.forEach(process -> process.destroyForcibly().onExit().join());
-    controllers.clear();
+    controllersById.values().forEach(process -> process.destroyForcibly().onExit().join());
+    controllersById.clear();
   }
 
   private ProcessBuilder createCommand(String arguments) {

@@ -65,7 +65,12 @@ class UserspaceDatapathTest extends ServiceContract {
     String group = " s2 'group_id=7,type=all,bucket=output:21,bucket=resubmit(,%d)'";
     changeNetwork(
         "s2",
-        ofctl + "add-group" + group.formatted(0) + " && " + ofctl + "add-flow s2 in_port=20,actions=group:7",
+        ofctl
+            + "add-group"
+            + group.formatted(0)
+            + " && "
+            + ofctl
+            + "add-flow s2 in_port=20,actions=group:7",
         ofctl + "del-groups s2 group_id=7");
     var request = MoveForeignRulesRequest.newBuilder().setId("s2").setDryRun(true).build();
     String message =

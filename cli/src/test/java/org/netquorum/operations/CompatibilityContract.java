@@ -104,6 +104,7 @@ abstract class CompatibilityContract {
         assertTokensMatch(id);
       }
     }
+    cluster.runCommand("c1", token, "finalize-upgrade").assertSuccess();
     sendRetries();
     assertContentsMatch("c1");
     assertOperationsSucceed(MEMBER_IDS);
@@ -125,7 +126,8 @@ abstract class CompatibilityContract {
 
   @Test
   void backupsAreRestoredWholeAndKeepOperating() throws Exception {
-    assertBackupIsRestored(version.equals("0.3.0") ? "format-3.backup" : "format-2.backup", 101);
+    int format = Map.of("0.3.0", 3, "0.4.0", 4).getOrDefault(version, 2);
+    assertBackupIsRestored("format-" + format + ".backup", 101);
     if (version.equals("0.1.0")) {
       cluster.close();
       clusterDirectory = Files.createDirectory(clusterDirectory.resolve("format-1"));
@@ -187,10 +189,10 @@ abstract class CompatibilityContract {
     }
   }
 
-  /** The releases stored no {@code down_reason}, and setting one creates a revision. */
+  /** Releases before 0.4.0 stored no {@code down_reason}, and setting one creates a revision. */
   private void waitUntilDownReasonsAreSet() throws Exception {
     for (JsonNode recorded : readFixture("contents.json").findParents("state")) {
-      if (recorded.get("state").asText().equals("DOWN")) {
+      if (recorded.get("state").asText().equals("DOWN") && !recorded.has("down_reason")) {
         String id = recorded.get("id").asText();
         JsonNode revision =
             waitUntil(
@@ -243,6 +245,11 @@ abstract class CompatibilityContract {
     for (JsonNode field : reply) {
       if (field instanceof ArrayNode elements && !reply.has("nodes")) {
         elements.removeIf(element -> element.path("source").asText().startsWith("load-"));
+        for (JsonNode element : elements) {
+          if (reply.has("tenants") && element.get("name").asText().equals("default")) {
+            ((ObjectNode) element).remove("reserved_mbps");
+          }
+        }
       }
     }
     return reply;
@@ -288,6 +295,10 @@ abstract class CompatibilityContract {
       }
       // Faults and link states are observed, not stored.
       ((ObjectNode) expected).remove(List.of("faults", "down"));
+      // Without switches, the reason of a preempted reservation becomes NO_PATH.
+      if (expected.path("down_reason").asText().equals("PREEMPTED") && expected.has("state")) {
+        ((ObjectNode) expected).remove(List.of("down_reason", "revision", "changed_at"));
+      }
       expected.forEachEntry(
           (name, value) -> assertFieldsMatch(path + "." + name, value, actual.path(name)));
     } else if (expected.isArray()) {
@@ -357,12 +368,13 @@ abstract class CompatibilityContract {
   /** Connects empty switches, and then changes every reservation. */
   private void assertOperationsSucceed(List<String> ids) throws Exception {
     NetquorumClient client = cluster.connect("c1", token);
-    // The only link to its destination was removed.
-    client.release(
-        ReleaseRequest.newBuilder()
-            .setId("log-down")
-            .setWaitFor(ReservationState.COMMITTED)
-            .build());
+    // The only link to the destination of log-down was removed, and the victims stay preempted.
+    for (String id : TestCluster.listReservations(client).keySet()) {
+      if (id.equals("log-down") || id.endsWith("-victim")) {
+        client.release(
+            ReleaseRequest.newBuilder().setId(id).setWaitFor(ReservationState.COMMITTED).build());
+      }
+    }
     startEmulator(ids);
     waitUntilInstalled(client);
     for (Map.Entry<String, JsonNode> owner : readFixture("owners.json").properties()) {

@@ -45,6 +45,14 @@ public final class Prerequisites {
     requireNoneMissing(Files.exists(file) ? List.of() : List.of(file + "; run " + command));
   }
 
+  /** As {@link #requireFile}, for the launcher of an earlier release, which it returns. */
+  public static Path requireRelease(String version) {
+    Path launcher =
+        Path.of(System.getProperty("netquorum.home"), "build/releases", version, "bin/netquorum");
+    requireFile(launcher, ".ci/build-releases");
+    return launcher;
+  }
+
   private static void requireNoneMissing(List<String> missing) {
     String message = "this test needs " + String.join(", ", missing);
     assertTrue(missing.isEmpty() || !"true".equals(System.getenv("CI")), message);

@@ -69,13 +69,16 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(Path directory, String topologyJson) throws IOException {
-    this.directory = Files.createDirectories(directory);
-    Path topologyFile = Files.writeString(directory.resolve("topology.json"), topologyJson);
-    client =
-        LocalCluster.start(directory, topologyFile, CONTROLLERS.size(), null, _ -> {})
-            .createClientBuilder()
-            .build()
-            .withTimeout(TIMEOUT);
+    Path topologyFile =
+        Files.writeString(
+            Files.createDirectories(directory).resolve("topology.json"), topologyJson);
+    this(directory, LocalCluster.start(directory, topologyFile, CONTROLLERS.size(), null, _ -> {}));
+  }
+
+  /** Connects to a cluster that is running. */
+  TestCluster(Path directory, ClusterFile clusterFile) throws IOException {
+    this.directory = directory;
+    client = clusterFile.createClientBuilder().build().withTimeout(TIMEOUT);
   }
 
   /** Avoids the JDK's cleartext upgrade to HTTP/2 (journal/api-server-and-client.md). */
@@ -197,6 +200,16 @@ final class TestCluster implements AutoCloseable {
             getConfigFile(id),
             versions.min(),
             versions.max()));
+    return processes.getLast();
+  }
+
+  /** Starts the controller with the launcher of another release. {@link #close} kills it. */
+  Process startRelease(String id, Path launcher) throws IOException {
+    processes.add(
+        new ProcessBuilder(launcher.toString(), "controller", "--config=" + getConfigFile(id))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(id).toFile()))
+            .start());
     return processes.getLast();
   }
 

@@ -129,7 +129,8 @@ class TokenTest {
             .asText();
     var poll =
         new FutureTask<>(() ->
-            getReason("c1", secret, "topology?wait_for_change_ms=20000&session_token=" + sessionToken));
+            getReason(
+                "c1", secret, "topology?wait_for_change_ms=20000&session_token=" + sessionToken));
     Thread.startVirtualThread(poll);
     assertThrows(TimeoutException.class, () -> poll.get(1, TimeUnit.SECONDS));
     sendRequest("DELETE", "tokens/poller", "");

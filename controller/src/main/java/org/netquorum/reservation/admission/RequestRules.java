@@ -381,7 +381,9 @@ final class RequestRules {
     // Otherwise a later restoration would preempt for what this token has asked, or the token
     // would remove a protection that it cannot set again.
     if (record.demand().options().priority() < request.getHighestPriority()
-        && (bandwidthMbps > stored.bandwidthMbps() || resize.edit().constrainsPath() || resize.edit().protection() != null)) {
+        && (bandwidthMbps > stored.bandwidthMbps()
+            || resize.edit().constrainsPath()
+            || resize.edit().protection() != null)) {
       return Outcome.PRIORITY_DENIED;
     }
     Outcome tenantRefusal =

@@ -99,7 +99,8 @@ public final class EventCapture implements AutoCloseable {
   private Stream<CapturedRing> listRings(EventFilter filter) {
     List<EventClass> classes = EventClass.ALL.stream().filter(filter::mayAcceptClass).toList();
     return rings.stream()
-        .filter(ring -> classes.contains(ring.eventClass()) && filter.mayAcceptTenant(ring.tenant()));
+        .filter(
+            ring -> classes.contains(ring.eventClass()) && filter.mayAcceptTenant(ring.tenant()));
   }
 
   boolean isClosed() {

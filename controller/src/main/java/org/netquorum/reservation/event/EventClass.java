@@ -5,8 +5,8 @@ import org.netquorum.model.DecisionCause;
 import org.netquorum.model.VersionRange;
 
 /**
- * The events that share a limit, and so can displace only each other. That limit grows with
- * the number of records, since the size of a failure does. Ordinals are stored on disk.
+ * The events that share a limit, and so can displace only each other. That limit grows with the
+ * number of records, since the size of a failure does. Ordinals are stored on disk.
  */
 enum EventClass {
   /** Changes of the inventory, drains and tokens. */

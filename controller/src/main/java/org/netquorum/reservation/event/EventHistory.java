@@ -17,8 +17,8 @@ import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.wire.StoredEvents;
 
 /**
- * The events of one replica: a function of the applied log, with a limit per {@link
- * EventClass}. Once a large ring is full, recording a revision allocates no memory. One thread owns it.
+ * The events of one replica: a function of the applied log, with a limit per {@link EventClass}.
+ * Once a large ring is full, recording a revision allocates no memory. One thread owns it.
  */
 public final class EventHistory {
   public static final int NO_LINK = -1;

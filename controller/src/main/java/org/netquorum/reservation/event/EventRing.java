@@ -64,7 +64,9 @@ final class EventRing {
   Page getLastPage(int byteCount) {
     Page page = pages.getLast();
     if (page.length + byteCount > page.data.length) {
-      page.data = Arrays.copyOf(page.data, Math.max(page.length + byteCount, Math.min(2 * page.length, ARRAY_BYTES)));
+      page.data =
+          Arrays.copyOf(
+              page.data, Math.max(page.length + byteCount, Math.min(2 * page.length, ARRAY_BYTES)));
     }
     return page;
   }

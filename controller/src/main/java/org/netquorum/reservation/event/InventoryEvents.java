@@ -74,7 +74,10 @@ public final class InventoryEvents {
   }
 
   private static OperatorEvent compareTenant(
-      String name, @Nullable StoredTenant before, @Nullable StoredTenant after, int clusterVersion) {
+      String name,
+      @Nullable StoredTenant before,
+      @Nullable StoredTenant after,
+      int clusterVersion) {
     return new OperatorEvent(
         before == null
             ? EventKind.TENANT_ADDED

@@ -68,7 +68,8 @@ final class RevisionComparison {
   }
 
   /** Returns the serialized {@code EventDetails} of an edit, which is otherwise empty. */
-  static byte[] encodeEdit(@Nullable EncodedRecord before, EncodedRecord after, int clusterVersion) {
+  static byte[] encodeEdit(
+      @Nullable EncodedRecord before, EncodedRecord after, int clusterVersion) {
     if (before == null || before.hasSameDemand(after)) {
       return ByteArrays.EMPTY_ARRAY;
     }

@@ -493,7 +493,10 @@ final class DecisionApplier {
           previous.withChanges(
               inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList(), sequence);
       InventoryEvents.listTenantEvents(
-              previous::findTenant, state.tenants::findTenant, inventoryChange, state.clusterVersion)
+              previous::findTenant,
+              state.tenants::findTenant,
+              inventoryChange,
+              state.clusterVersion)
           .forEach(state.events::recordEvent);
     }
     store.setBookings(bookings);

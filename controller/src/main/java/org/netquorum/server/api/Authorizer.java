@@ -162,7 +162,8 @@ final class Authorizer implements ServerInterceptor {
       CallTracker.closeCall(call, refusal);
       return new ServerCall.Listener<>() {};
     }
-    cancelOnRevocation(caller, method, ServiceRequestContext.current(), ApiException::toStatusException);
+    cancelOnRevocation(
+        caller, method, ServiceRequestContext.current(), ApiException::toStatusException);
     if (!method.getType().clientSendsOneMessage()) {
       return next.startCall(call, headers); // CallStream authorizes each of its calls.
     }
@@ -183,7 +184,10 @@ final class Authorizer implements ServerInterceptor {
 
   /** Spares a write, which could still take effect. Admission checks its token instead. */
   static void cancelOnRevocation(
-      Caller caller, MethodDescriptor<?, ?> method, ServiceRequestContext context, Function<ApiException, Throwable> convertError) {
+      Caller caller,
+      MethodDescriptor<?, ?> method,
+      ServiceRequestContext context,
+      Function<ApiException, Throwable> convertError) {
     if (method.getType().serverSendsOneMessage() && getRequiredRole(method) != Role.READER) {
       return;
     }

@@ -180,7 +180,8 @@ final class HttpGateway implements HttpService {
                     message -> {
                       // The token may have been revoked while the body arrived.
                       caller.authorizeMethod(descriptor);
-                      Authorizer.cancelOnRevocation(caller, descriptor, context, refusal -> refusal);
+                      Authorizer.cancelOnRevocation(
+                          caller, descriptor, context, refusal -> refusal);
                       return SessionCookies.callInSession(
                           context,
                           descriptor,

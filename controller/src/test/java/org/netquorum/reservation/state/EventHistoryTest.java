@@ -26,8 +26,8 @@ import org.netquorum.reservation.event.EventKind;
 import org.netquorum.reservation.event.EventReader;
 import org.netquorum.reservation.wire.EventDetails;
 import org.netquorum.reservation.wire.InventoryChange;
-import org.netquorum.reservation.wire.StoredTenant;
 import org.netquorum.reservation.wire.StoredSwitchAttributes;
+import org.netquorum.reservation.wire.StoredTenant;
 
 /** The bounds of the events, and their snapshots. {@code EventTest} has their API. */
 class EventHistoryTest {
