@@ -844,7 +844,7 @@ abstract class DatapathContract {
         "ovs-vsctl clear bridge %s flow_tables".formatted(switchId));
   }
 
-  private void addForeignRule(String switchId, String rule) {
+  void addForeignRule(String switchId, String rule) {
     network.runOfctl(switchId, "add-flow %s '%s'".formatted(switchId, rule));
     for (int table : List.of(0, 1, 100)) {
       repairs.add(() ->

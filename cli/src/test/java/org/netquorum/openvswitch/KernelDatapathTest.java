@@ -7,7 +7,7 @@ import java.util.List;
 import org.netquorum.model.Member;
 
 /** Runs the contract on the Linux kernel datapath, in a virtual machine, over TLS. */
-class KernelDatapathTest extends ServiceContract {
+class KernelDatapathTest extends IsolationContract {
   /** QEMU maps this address of the guest's network to the loopback address of this machine. */
   private static final String LOOPBACK_ALIAS = "10.0.2.2";
 

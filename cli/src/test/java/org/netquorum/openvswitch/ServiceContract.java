@@ -25,7 +25,7 @@ abstract class ServiceContract extends DatapathContract {
   /** {@link Frames#VLAN_7} with the id 9. */
   private static final String VLAN_9 = "8100a009";
 
-  private static final String GATE = "table=0,priority=65535";
+  private static final String GATE = "table=0,priority=65535,mpls";
 
   ServiceContract(Datapath datapath) {
     super(datapath);
@@ -184,7 +184,7 @@ abstract class ServiceContract extends DatapathContract {
     }
   }
 
-  private long countPackets(String switchId, String rule) {
+  long countPackets(String switchId, String rule) {
     return listCounters(switchId, rule).stream().mapToLong(count -> count).sum();
   }
 

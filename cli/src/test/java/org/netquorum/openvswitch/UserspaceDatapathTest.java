@@ -36,7 +36,7 @@ import org.netquorum.model.Member;
 import org.netquorum.openvswitch.Testbed.FrameStream;
 
 /** Runs the contract on the userspace datapath, and the tests that do not depend on a datapath. */
-class UserspaceDatapathTest extends ServiceContract {
+class UserspaceDatapathTest extends IsolationContract {
   @AutoClose private final OpenFlowRelay relay = new OpenFlowRelay();
 
   UserspaceDatapathTest() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 
 /** The committed reservation class in the local replica. State thread only, unless stated. */
-public interface ReservationTable {
+public interface ReservationTable extends IsolationState {
   /** Callable from any thread. */
   Inventory getInventory();
 

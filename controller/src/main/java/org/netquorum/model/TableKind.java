@@ -13,9 +13,9 @@ public enum TableKind {
 
   /**
    * Two rules of the pipeline, two of link probes, the temporary one of a discovery, one of
-   * segments, and three of Ethernet services.
+   * segments, five of Ethernet services, four host filters, and the purge rule.
    */
-  private static final int FIXED_RULE_COUNT = 9;
+  public static final int FIXED_RULE_COUNT = 16;
 
   /** The gate and the entry to the segment tables, which outlive the removal of their link. */
   private static final int LASTING_RULES_PER_LINK = 2;

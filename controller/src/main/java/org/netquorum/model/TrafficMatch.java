@@ -65,8 +65,12 @@ public record TrafficMatch(
    * OFPP_MAX select actions such as FLOOD, and the egress of an Ethernet service has 16 bits.
    */
   public static boolean isDeliverablePort(DemandOptions.Payload payload, int port) {
-    int maxPort = payload == DemandOptions.Payload.ETHERNET ? MAX_PORTABLE_PORT : OFPP_MAX;
-    return Integer.compareUnsigned(port, maxPort) <= 0 || port == OFPP_LOCAL;
+    return isPortablePort(port)
+        || (payload == DemandOptions.Payload.IPV4 && Integer.compareUnsigned(port, OFPP_MAX) <= 0);
+  }
+
+  public static boolean isPortablePort(int port) {
+    return Integer.compareUnsigned(port, MAX_PORTABLE_PORT) <= 0 || port == OFPP_LOCAL;
   }
 
   /** Returns the match of the replies to this traffic. */

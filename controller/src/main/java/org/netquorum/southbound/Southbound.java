@@ -126,6 +126,7 @@ public final class Southbound {
                 ::addRule,
             report -> toStateThread.execute(() -> gateListener.onGateReported(report)),
             observer,
+            reservations,
             new SwitchoverIndex(
                 switchScheduler,
                 GatedLinkStates.forExistingPaths(linkStates, reservations::getGates)));

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.TableKind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -37,6 +38,7 @@ import org.netquorum.southbound.openflow.TestRules;
  */
 class FullTableRecoveryTest {
   private static final int MAX_RULE_COUNT = 24 + SentinelBudget.MIN_COUNT;
+  private static final int DECLARED_RULE_COUNT = TableKind.FIXED_RULE_COUNT + 15 + SentinelBudget.MIN_COUNT;
   private static final int FIRST_LINK_OF_X = 0;
   private static final int FIRST_LINK_OF_Y = 2;
 
@@ -46,13 +48,13 @@ class FullTableRecoveryTest {
   /** Paths with segments share their rules, so they fill no transit or egress table. */
   private boolean allowsSegments;
 
-  /** Each switch of {@code limitedIds} holds {@code MAX_RULE_COUNT} rules. */
+  /** Each switch of {@code limitedIds} holds only a few rules besides the static ones. */
   private void startCluster(boolean isDeclared, String... limitedIds) {
     Topology.Builder topology = Topology.newBuilder();
     for (String id : List.of("a", "b", "x", "y")) {
       var node = topology.addNodesBuilder().setId(id);
       if (isDeclared && List.of(limitedIds).contains(id)) {
-        node.setMaxRules(MAX_RULE_COUNT);
+        node.setMaxRules(DECLARED_RULE_COUNT);
       }
     }
     for (int port = 1; port <= 2; port++) {
@@ -72,7 +74,7 @@ class FullTableRecoveryTest {
             DeploymentSettings.create(3, topology.build()), new SplittableRandom(1));
     deployment.loadInventory();
     for (String id : limitedIds) {
-      getSwitch(id).getTables().model.setMaxRuleCount(MAX_RULE_COUNT);
+      getSwitch(id).getTables().model.setMaxRuleCount(isDeclared ? DECLARED_RULE_COUNT : MAX_RULE_COUNT);
     }
     for (int link = 0; !allowsSegments && link < topology.getLinksCount(); link++) {
       DataPlane dataPlane = deployment.getDataPlane();

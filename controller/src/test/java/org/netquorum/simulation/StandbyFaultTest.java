@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.TableKind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -39,7 +40,7 @@ class StandbyFaultTest {
   private static final List<Integer> MEMBER_IDS = List.of(1, 2, 3);
   private static final int SWITCH_COUNT = 8;
   private static final int ID_COUNT = 24;
-  private static final int MIN_RULES = 40;
+  private static final int MIN_RULES = TableKind.FIXED_RULE_COUNT + 31;
 
   private SimulatedDeployment deployment;
   private RandomGenerator random;

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.TableKind;
 import java.util.random.RandomGenerator;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
@@ -29,7 +30,7 @@ public final class Topologies {
               .count();
       node.addAccessPortsBuilder().setPort(ACCESS_PORT).setCapacityMbps(random.nextInt(80, 300));
       if (random.nextInt(4) > 0) {
-        node.setMaxRules(3 * (int) linkCount + SentinelBudget.MIN_COUNT + random.nextInt(12, 24));
+        node.setMaxRules(3 * (int) linkCount + SentinelBudget.MIN_COUNT + TableKind.FIXED_RULE_COUNT + random.nextInt(3, 15));
       }
       if (random.nextBoolean()) {
         node.setMaxMeters(random.nextInt(2, 8));

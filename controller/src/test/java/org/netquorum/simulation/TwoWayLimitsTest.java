@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.model.TableKind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -88,9 +89,9 @@ class TwoWayLimitsTest extends ThreeRouteFixture {
 
   /** Consecutive limits leave each possible remainder for the last reservation. */
   @ParameterizedTest
-  @CsvSource({"a, 40", "a, 41", "a, 42", "a, 43", "b, 40", "b, 41", "b, 42", "b, 43"})
-  void eachEndBooksAnIngressAndAnEgress(String switchId, int maxRuleCount) {
-    startWithLimit(switchId, node -> node.setMaxRules(maxRuleCount));
+  @CsvSource({"a, 31", "a, 32", "a, 33", "a, 34", "b, 31", "b, 32", "b, 33", "b, 34"})
+  void eachEndBooksAnIngressAndAnEgress(String switchId, int furtherRuleCount) {
+    startWithLimit(switchId, node -> node.setMaxRules(TableKind.FIXED_RULE_COUNT + furtherRuleCount));
     int count = reserveUntilRefused("max_rules");
     assertTrue(count >= 3, "count: " + count);
     assertFalse(getSwitch(switchId).hasRefusedAsFull());

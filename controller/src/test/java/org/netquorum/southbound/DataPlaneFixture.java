@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.VersionRange;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -71,10 +73,14 @@ public final class DataPlaneFixture {
   /** Returns the split hop of a new path with these links, or {@link #PER_HOP}. */
   public ToIntFunction<int[]> splitHopSelector = _ -> PER_HOP;
 
+  /** Those of new reservations. */
+  DemandOptions options = DemandOptions.DEFAULT;
+
   /** Whether a random workload protects reservations. */
   boolean hasStandbys;
 
   public BooleanSupplier messageLoss = () -> false;
+  int clusterVersion = VersionRange.SUPPORTED.max();
   int firstMeterId = MeterIds.DEFAULT_FIRST_ID;
   int previousFirstMeterId = MeterIds.DEFAULT_FIRST_ID;
 
@@ -354,7 +360,7 @@ public final class DataPlaneFixture {
   public int reserve(TrafficMatch match, long bandwidthMbps, int... route) {
     int slot = usedSlots.nextClearBit(0);
     long index = log.size() + 1L;
-    Demand demand = new Demand(route[0], route[route.length - 1], 1000, match);
+    Demand demand = new Demand(route[0], route[route.length - 1], 1000, match, options);
     commit(
         slot,
         new ReservationRecord(

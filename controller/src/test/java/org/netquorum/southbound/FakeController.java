@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.RestrictedPorts;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
@@ -403,6 +404,21 @@ public final class FakeController
   @Override
   public boolean awaitsLostLabels(int switchIndex) {
     return unlistedSwitches.contains(switchIndex);
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return fixture.clusterVersion;
+  }
+
+  @Override
+  public RestrictedPorts getRestrictedPorts(int switchIndex) {
+    return fixture.getSwitch(switchIndex).restrictedPorts;
+  }
+
+  @Override
+  public boolean exceedsDeclaredRuleLimit(int switchIndex) {
+    return fixture.getSwitch(switchIndex).exceedsDeclaredRuleLimit;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import org.netquorum.model.RestrictedPorts;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.ArrayDeque;
@@ -76,6 +77,12 @@ public final class FakeSwitch implements SwitchTables.Device {
   Dialect dialect = Dialect.STANDARD;
 
   String openVSwitchVersion = SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION;
+
+  /** Such a switch also executes commands in their order. */
+  boolean hasUserspaceDatapath;
+
+  RestrictedPorts restrictedPorts = RestrictedPorts.NONE;
+  boolean exceedsDeclaredRuleLimit;
   long hardwareAddress;
   long portCreationNanos = -10_000 * MILLISECOND;
   long generation = -1;
@@ -300,6 +307,7 @@ public final class FakeSwitch implements SwitchTables.Device {
     public void send(int xid, ControllerMessage message) {
       int position = buffered.size();
       while (message instanceof Command
+          && !hasUserspaceDatapath
           && position > 0
           && buffered.get(position - 1).message() instanceof Command) {
         position--;
@@ -432,6 +440,8 @@ public final class FakeSwitch implements SwitchTables.Device {
           mutedAsSlave = request == Request.DISABLE_SLAVE_PORT_STATUS;
           asyncMasks.applySetAsync(SwitchTables.encodeMessage(request));
         }
+        case METER_FEATURES ->
+            reply(xid, new SwitchMessage.MeterFeatures(hasUserspaceDatapath ? 8 : 1));
         case DESCRIPTION -> {
           if (refusesDescription) {
             reply(xid, refusalError);

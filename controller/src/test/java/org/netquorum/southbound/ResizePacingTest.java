@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import org.netquorum.model.ReservationRecord.Phase;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,19 @@ class ResizePacingTest {
     admittedKilobits += 600 * source.executed.stream().filter(AddMeter.class::isInstance).count();
     assertTrue(editCount > 10, editCount + " edits");
     assertTrue(admittedKilobits <= 1.01 * 2 * durationMillis + 4 * 600, admittedKilobits + " kbit");
+  }
+
+  /** Asserts the symptom of the known issue MINOR-9. Each new meter starts full. */
+  @Test
+  void loopOfReleaseAndReserveGainsABurstPerRound() {
+    for (int round = 0; round < 20; round++) {
+      int slot = fixture.reserve(null, 1, 0, 1);
+      fixture.events.runFor(25);
+      assertTrue(fixture.records.get(slot).isConfirmed());
+      fixture.deactivate(slot, Phase.RELEASED);
+      fixture.events.runFor(25);
+    }
+    assertEquals(20, source.executed.stream().filter(AddMeter.class::isInstance).count());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.netquorum.southbound;
 
+import org.netquorum.southbound.openflow.IsolationRules;
+import org.netquorum.model.VersionRange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -18,6 +20,10 @@ class StaticRuleBookingTest {
   /** Admission does not know the dialect, so it books these on every switch. */
   private static final int ETHERNET_RULE_COUNT = 3;
 
+  private static final int PURGE_RULE_COUNT = 1;
+
+  private static final int UNUSED_RULE_COUNT = 2;
+
   @ParameterizedTest
   @EnumSource
   void admissionBooksTheStaticRulesTheSentinelsTheGatesAndOneForDiscovery(Dialect dialect) {
@@ -32,7 +38,8 @@ class StaticRuleBookingTest {
     Pipeline pipeline = Pipeline.forSwitch(dialect, 254, HandoffTable.DEFAULT);
     for (int switchIndex = 0; switchIndex < switches.size(); switchIndex++) {
       assertEquals(
-          StaticRules.compute(pipeline, inventory, switchIndex, List.of(), Set.of()).size()
+          StaticRules.compute(pipeline, inventory, switchIndex, List.of(), Set.of(), VersionRange.SECOND_VERSION).size()
+ + IsolationRules.createHostFilters().size() + PURGE_RULE_COUNT + UNUSED_RULE_COUNT
               + 1
               + inventory.getOutgoingLinks(switchIndex).length
               + (dialect == Dialect.OPEN_VSWITCH ? 0 : ETHERNET_RULE_COUNT)

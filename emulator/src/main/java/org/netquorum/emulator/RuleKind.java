@@ -19,8 +19,8 @@ enum RuleKind {
     boolean hasPort = rule.match.hasField(Field.IN_PORT);
     if (rule.cookie == FOREIGN_COOKIE
         || rule.match.hasField(Field.MPLS_LABEL)
-        || etherType == OpenFlow.ETHER_TYPE_IPV4
-        || (etherType == 0 && hasPort)) {
+        || (etherType == OpenFlow.ETHER_TYPE_IPV4 && !rule.match.hasField(Field.UDP_DESTINATION))
+        || (etherType == 0 && hasPort && !rule.match.hasField(Field.METADATA))) {
       return PATH;
     }
     if (rule.isDropRule() && rule.match.hasField(Field.METADATA)) {

@@ -18,7 +18,10 @@ public enum Field {
   IPV4_SOURCE(11, 32, true),
   IPV4_DESTINATION(12, 32, true),
   IP_PROTOCOL(10, 8, false),
-  METADATA(2, 64, true);
+  UDP_DESTINATION(16, 16, false),
+  METADATA(2, 64, true),
+  /** Nicira's {@code pkt_mark}, which is 0 in every packet of the model. */
+  PACKET_MARK(33, 32, true, /* fieldClass= */ 1);
 
   static final List<Field> ALL = List.of(values());
   static final int HAS_MASK = 0x100;
@@ -36,15 +39,20 @@ public enum Field {
   final boolean isMaskable;
 
   Field(int number, int bitCount, boolean isMaskable) {
+    this(number, bitCount, isMaskable, BASIC_CLASS);
+  }
+
+  Field(int number, int bitCount, boolean isMaskable, int fieldClass) {
     byteCount = bitCount == 20 ? 4 : (bitCount + 7) / 8;
-    header = BASIC_CLASS << 16 | number << 9 | byteCount;
+    header = fieldClass << 16 | number << 9 | byteCount;
     fullMask = -1L >>> (64 - bitCount);
     this.isMaskable = isMaskable;
   }
 
   /** Returns the field of an OXM header, whatever its mask bit and length are. */
   static @Nullable Field findField(int header) {
-    return header >>> 16 == BASIC_CLASS ? BY_NUMBER[header >>> 9 & 0x7f] : null;
+    Field field = BY_NUMBER[header >>> 9 & 0x7f];
+    return field != null && field.header >>> 16 == header >>> 16 ? field : null;
   }
 
   /** Returns whether a packet of {@code etherType} has this field. */
@@ -52,7 +60,7 @@ public enum Field {
     return switch (this) {
       case MPLS_TRAFFIC_CLASS, MPLS_BOTTOM_OF_STACK, MPLS_LABEL ->
           etherType == OpenFlow.ETHER_TYPE_MPLS;
-      case IPV4_SOURCE, IPV4_DESTINATION, IP_PROTOCOL -> etherType == OpenFlow.ETHER_TYPE_IPV4;
+      case IPV4_SOURCE, IPV4_DESTINATION, IP_PROTOCOL, UDP_DESTINATION -> etherType == OpenFlow.ETHER_TYPE_IPV4;
       default -> true;
     };
   }

@@ -16,6 +16,7 @@ public final class Packet {
   private static final int BOTTOM_OF_STACK = 0x100;
   private static final int DEFAULT_TTL = 64;
   private static final int IPV4_HEADER_LENGTH = 20;
+  private static final int IP_PROTOCOL_UDP = 17;
   private static final int[] NO_LABELS = {};
   private static final byte[] NO_PAYLOAD = {};
 
@@ -37,6 +38,7 @@ public final class Packet {
   private int ipv4Source;
   private int ipv4Destination;
   private int ipProtocol;
+  private int udpDestination;
 
   /** The label stack entries, the top one last. Copies of a packet share both arrays. */
   private int[] labels = NO_LABELS;
@@ -73,6 +75,9 @@ public final class Packet {
       packet.ipProtocol = frame.skipBytes(9).readUnsignedByte();
       packet.ipv4Source = frame.skipBytes(2).readInt();
       packet.ipv4Destination = frame.readInt();
+      if (packet.ipProtocol == IP_PROTOCOL_UDP && frame.isReadable(4)) {
+        packet.udpDestination = frame.skipBytes(2).readUnsignedShort();
+      }
     }
     return packet;
   }
@@ -110,6 +115,7 @@ public final class Packet {
     copy.ipv4Source = ipv4Source;
     copy.ipv4Destination = ipv4Destination;
     copy.ipProtocol = ipProtocol;
+    copy.udpDestination = udpDestination;
     copy.labels = labels;
     copy.payload = payload;
     return copy;
@@ -232,6 +238,8 @@ public final class Packet {
       case IPV4_SOURCE -> Integer.toUnsignedLong(ipv4Source);
       case IPV4_DESTINATION -> Integer.toUnsignedLong(ipv4Destination);
       case IP_PROTOCOL -> ipProtocol;
+      case UDP_DESTINATION -> udpDestination;
+      case PACKET_MARK -> 0;
     };
   }
 
@@ -251,6 +259,8 @@ public final class Packet {
       case IPV4_SOURCE -> ipv4Source = (int) value;
       case IPV4_DESTINATION -> ipv4Destination = (int) value;
       case IP_PROTOCOL -> ipProtocol = (int) value;
+      case UDP_DESTINATION -> udpDestination = (int) value;
+      case PACKET_MARK -> {}
     }
     return this;
   }

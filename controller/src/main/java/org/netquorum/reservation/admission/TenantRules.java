@@ -43,7 +43,7 @@ record TenantRules(ReplicaState state) {
   @Nullable Outcome checkCreation(Demand demand, long bandwidthMbps) {
     String tenant = demand.options().tenant();
     StoredTenant limits = getLimits(tenant);
-    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand) != null) {
+    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand, true) != null) {
       return Outcome.ENDPOINT_DENIED;
     }
     TenantIndex usage = state.getTenantIndex();
@@ -59,7 +59,7 @@ record TenantRules(ReplicaState state) {
     if (addedMbps <= 0) {
       return null;
     }
-    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand) != null) {
+    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand, true) != null) {
       return Outcome.ENDPOINT_DENIED;
     }
     return exceedsBandwidth(demand.options().tenant(), addedMbps) ? Outcome.QUOTA_EXCEEDED : null;

@@ -492,6 +492,7 @@ final class DecisionApplier {
       state.tenants =
           previous.withChanges(
               inventoryChange.getTenantsList(), inventoryChange.getRemovedTenantsList(), sequence);
+      bookings.getTables().setTenants(state.tenants);
       InventoryEvents.listTenantEvents(
               previous::findTenant,
               state.tenants::findTenant,

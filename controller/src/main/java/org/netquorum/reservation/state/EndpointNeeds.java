@@ -41,6 +41,12 @@ final class EndpointNeeds {
   void addNewDirection(Demand direction) {
     addPorts(direction, null);
     addEntry(direction.source(), TableKind.RULES);
+    if (direction.match() == null || direction.match().inPort() == 0) {
+      entryCounts.merge(
+          new TableKey(direction.source(), TableKind.RULES),
+          bookings.getTables().countUnbookedPortRules(direction.source()),
+          Integer::sum);
+    }
     addEntry(direction.source(), TableKind.METERS);
     addEntry(direction.destination(), TableKind.RULES);
     if (direction.isProtected()) {

@@ -127,6 +127,7 @@ final class ReplicaSnapshots {
     state.timeMillis = header.getTimeMillis();
     state.tenants =
         state.tenants.withChanges(header.getTenantsList(), List.of(), /* sequence= */ 0);
+    state.getBookings().getTables().setTenants(state.tenants);
     state.gates =
         state.gates.withGates(state.getInventory(), GateCodec.decodeGates(header.getGates()));
     state.abandonedReleases = AbandonedReleases.readHeader(header, state.getInventory());

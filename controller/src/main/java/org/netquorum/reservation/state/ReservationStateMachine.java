@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.RestrictedPorts;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -84,6 +85,21 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
             .getTables()
             .getFreeCount(switchIndex, TableKind.RULES, /* mayUseHeadroom= */ true)
         < 0;
+  }
+
+  @Override
+  public int getClusterVersion() {
+    return state.getClusterVersion();
+  }
+
+  @Override
+  public RestrictedPorts getRestrictedPorts(int switchIndex) {
+    return getBookings().getTables().getRestrictedPorts(switchIndex);
+  }
+
+  @Override
+  public boolean exceedsDeclaredRuleLimit(int switchIndex) {
+    return getBookings().getTables().exceedsDeclaredRuleLimit(switchIndex);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.RestrictedPorts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,14 +37,19 @@ public final class TableBookings {
   /** {@link TableKind#NO_LIMIT} minus the learned limit, so that 0 means none. */
   private static final int LEARNED_REDUCTION = 2;
 
-  private static final int FIELD_COUNT = 3;
+  /** The ingress rules that name no port. While there is one, each restricted port has a rule. */
+  private static final int PORTLESS = 3;
+
+  private static final int FIELD_COUNT = 4;
 
   private final Inventory inventory;
   private final int[] values;
+  private volatile Tenants tenants;
 
   /** Shares the values of {@code previous} unless the inventory has further switches. */
   TableBookings(Inventory inventory, @Nullable TableBookings previous) {
     this.inventory = inventory;
+    tenants = previous == null ? Tenants.INITIAL : previous.tenants;
     int length = getOffset(inventory.getSwitchCount(), TableKind.RULES);
     int[] previousValues = previous == null ? new int[length] : previous.values;
     values =
@@ -53,6 +59,7 @@ public final class TableBookings {
   private TableBookings(TableBookings original) {
     inventory = original.inventory;
     values = original.values.clone();
+    tenants = original.tenants;
   }
 
   TableBookings copy() {
@@ -62,7 +69,31 @@ public final class TableBookings {
   /** Returns all booked entries, static and retiring ones included. */
   public int getBookedCount(int switchIndex, TableKind kind) {
     return values[getOffset(switchIndex, kind) + BOOKED]
-        + kind.countStaticEntries(inventory, switchIndex);
+        + kind.countStaticEntries(inventory, switchIndex)
+        + (values[getOffset(switchIndex, kind) + PORTLESS] > 0
+            ? getRestrictedPorts(switchIndex).getCount()
+            : 0);
+  }
+
+  void setTenants(Tenants tenants) {
+    this.tenants = tenants;
+  }
+
+  RestrictedPorts getRestrictedPorts(int switchIndex) {
+    return tenants.getRestrictedPorts(inventory, switchIndex);
+  }
+
+  /** Returns the rules of restricted ports that a further ingress without a port would book. */
+  int countUnbookedPortRules(int switchIndex) {
+    return values[getOffset(switchIndex, TableKind.RULES) + PORTLESS] > 0
+        ? 0
+        : getRestrictedPorts(switchIndex).getCount();
+  }
+
+  /** Only static rules can cause that. */
+  public boolean exceedsDeclaredRuleLimit(int switchIndex) {
+    int limit = getDeclaredLimit(switchIndex, TableKind.RULES);
+    return limit != TableKind.NO_LIMIT && getBookedCount(switchIndex, TableKind.RULES) > limit;
   }
 
   /** Returns the booked entries that confirmations will free. */
@@ -98,7 +129,7 @@ public final class TableBookings {
         - (mayUseHeadroom ? 0 : getHeadroom(switchIndex, kind));
   }
 
-  /** Returns whether the switch books more than a limit, which only a learned one can cause. */
+  /** Returns whether the switch books more than a learned or a declared limit. */
   public boolean isOverbooked(int switchIndex) {
     return mayHaveLimits()
         && (getFreeCount(switchIndex, TableKind.RULES, /* mayUseHeadroom= */ true) < 0
@@ -194,6 +225,9 @@ public final class TableBookings {
     if (!role.isStandby()) {
       addEntries(ingress, TableKind.RULES, sign, isReleased);
       addEntries(ingress, TableKind.METERS, sign, isReleased);
+      if (!record.hasMatch() || record.getInPort() == 0) {
+        values[getOffset(ingress, TableKind.RULES) + PORTLESS] += sign;
+      }
       LegRole standby = role.getPartner();
       if (record.getPathCount() > 1
           && record.getPathCount(role) + record.getPathCount(standby) > 1) {

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import java.util.stream.Stream;
+import org.netquorum.model.RestrictedPorts;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +23,7 @@ public final class Tenants {
   public static final int WHOLE_SWITCH = 0;
 
   public static final Tenants INITIAL =
-      new Tenants(Map.of()).withChanges(List.of(), List.of(), /* sequence= */ 0);
+      new Tenants(Map.of(), EndpointIndex.EMPTY).withChanges(List.of(), List.of(), /* sequence= */ 0);
 
   private record Entry(
       StoredTenant limits,
@@ -40,18 +42,14 @@ public final class Tenants {
       Set<Integer> ports = portsBySwitch.get(switchId);
       return ports.contains(port) || ports.contains(WHOLE_SWITCH);
     }
-
-    boolean overlapsEndpoint(String switchId, int port) {
-      return port == WHOLE_SWITCH
-          ? portsBySwitch.containsKey(switchId)
-          : containsEndpoint(switchId, port);
-    }
   }
 
   private final Map<String, Entry> entriesByName;
+  private final EndpointIndex endpoints;
 
-  private Tenants(Map<String, Entry> entriesByName) {
+  private Tenants(Map<String, Entry> entriesByName, EndpointIndex endpoints) {
     this.entriesByName = entriesByName;
+    this.endpoints = endpoints;
   }
 
   /** {@code sequence} is that of the decision, or 0 if {@code changed} is from a snapshot. */
@@ -69,7 +67,23 @@ public final class Tenants {
     entries.putIfAbsent(
         Grant.DEFAULT_TENANT,
         Entry.of(StoredTenant.getDefaultInstance(), /* createdSequence= */ 0));
-    return new Tenants(entries);
+    EndpointIndex.Builder index = endpoints.new Builder();
+    Stream.concat(removedNames.stream(), changed.stream().map(StoredTenant::getName))
+        .distinct()
+        .forEach(name -> {
+          index.setListed(name, getEntry(name).portsBySwitch(), /* isListed= */ false);
+          Entry entry = entries.get(name);
+          if (entry != null) {
+            index.setListed(name, entry.portsBySwitch(), /* isListed= */ true);
+          }
+        });
+    return new Tenants(entries, index.build());
+  }
+
+  RestrictedPorts getRestrictedPorts(Inventory inventory, int switchIndex) {
+    return endpoints.isEmpty()
+        ? RestrictedPorts.NONE
+        : endpoints.getRestrictedPorts(inventory.getSwitch(switchIndex).id());
   }
 
   public @Nullable StoredTenant findTenant(String name) {
@@ -116,10 +130,14 @@ public final class Tenants {
         : ReservationKeys.hashValues(key, getEntry(tenant).createdSequence());
   }
 
-  /** Describes an end of {@code demand} that its tenant may not use, or returns null. */
-  public @Nullable String findDeniedEndpoint(Inventory inventory, Demand demand) {
+  /**
+   * Describes an end of {@code demand} that its tenant may not use, or returns null. Only an
+   * operator may give the default tenant an endpoint of another one.
+   */
+  public @Nullable String findDeniedEndpoint(Inventory inventory, Demand demand, boolean isOperator) {
     Entry entry = getEntry(demand.options().tenant());
-    if (entry.portsBySwitch().isEmpty() && entry.limits().getName().isEmpty()) {
+    if (endpoints.isEmpty()
+        || (isOperator && entry.portsBySwitch().isEmpty() && entry.limits().getName().isEmpty())) {
       return null;
     }
     TrafficMatch match = demand.match();
@@ -139,8 +157,7 @@ public final class Tenants {
   private @Nullable String findDeniedEndpoint(Entry entry, String switchId, int port) {
     boolean isPermitted =
         entry.portsBySwitch().isEmpty()
-            ? entriesByName.values().stream()
-                .noneMatch(other -> other.overlapsEndpoint(switchId, port))
+            ? !endpoints.overlapsEndpoint(switchId, port)
             : entry.containsEndpoint(switchId, port);
     if (isPermitted) {
       return null;

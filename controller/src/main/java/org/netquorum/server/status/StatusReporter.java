@@ -229,6 +229,7 @@ public final class StatusReporter {
     status.addAllProblems(southbound.getProblems());
     NestedPrefixProblem.findProblem(reservations.getState(), view.getSwitchStates())
         .ifPresent(status::addProblems);
+    RuleLimitProblem.findProblem(reservations.getBookings()).ifPresent(status::addProblems);
     stateLimit.findProblem().ifPresent(status::addProblems);
   }
 

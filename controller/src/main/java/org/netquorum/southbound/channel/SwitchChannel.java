@@ -42,6 +42,7 @@ public final class SwitchChannel {
   private final List<PendingRequest> pendingRequests = new ArrayList<>(0);
   private Dialect dialect = Dialect.STANDARD;
   private boolean supportsNestedPrefixes;
+  private boolean needsCachePurges;
   private int tableCount;
   private int lastXid;
   private boolean isCorked;
@@ -131,6 +132,16 @@ public final class SwitchChannel {
   public void setDescription(SwitchMessage.Description description) {
     dialect = description.dialect();
     supportsNestedPrefixes = description.supportsNestedPrefixes();
+    needsCachePurges = description.mayModifyWrongFlow();
+  }
+
+  public void setMeterFeatures(SwitchMessage.MeterFeatures features) {
+    needsCachePurges &= !features.isKernelDatapath();
+  }
+
+  /** Returns whether a revalidation may modify the wrong one of two overlapping cached flows. */
+  public boolean needsCachePurges() {
+    return needsCachePurges;
   }
 
   public void setTableCount(int tableCount) {

@@ -16,7 +16,7 @@ import org.netquorum.southbound.probe.ProbeFrame;
 /**
  * The rules of other writers in one listing of a switch.
  *
- * <p>The only ones that belong in an owned table are <em>MPLS entry rules</em>. Such a rule sends
+ * <p>The only ones that belong in an owned table are entry rules. An <em>MPLS entry rule</em> sends
  * the MPLS packets of one port to the handoff table. It ranks below the rules of reservations and
  * above the MPLS drop rule.
  */
@@ -92,10 +92,10 @@ public final class ForeignRules {
     return rules.stream().filter(rule -> rule.table() == pipeline.handoffTable()).toList();
   }
 
-  /** Returns the rules in table 0 and the private tables, except the MPLS entry rules. */
+  /** Returns the rules in table 0 and the private tables, except the entry rules. */
   List<FlowRule> listMisplacedRules() {
     return rules.stream()
-        .filter(rule -> pipeline.isOwnedTable(rule.table()) && !isMplsEntryRule(rule))
+        .filter(rule -> pipeline.isOwnedTable(rule.table()) && !isMplsEntryRule(rule) && !isFilterEntryRule(rule))
         .toList();
   }
 
@@ -140,10 +140,20 @@ public final class ForeignRules {
   }
 
   private boolean isMplsEntryRule(FlowRule rule) {
+    return rule.match().isMpls()
+        && isEntryRule(rule, Pipeline.MPLS_DROP_PRIORITY, Pipeline.LABEL_PRIORITY);
+  }
+
+  /** Such a rule exempts a port from the host filters. */
+  private boolean isFilterEntryRule(FlowRule rule) {
+    return isEntryRule(rule, Pipeline.HOST_FILTER_PRIORITY, Pipeline.IPV4_BASE_PRIORITY);
+  }
+
+  /** Both bounds of the priority are exclusive. */
+  private boolean isEntryRule(FlowRule rule, int lowerPriority, int upperPriority) {
     return rule.table() == 0
-        && rule.priority() > Pipeline.MPLS_DROP_PRIORITY
-        && rule.priority() < Pipeline.LABEL_PRIORITY
-        && rule.match().isMpls()
+        && rule.priority() > lowerPriority
+        && rule.priority() < upperPriority
         && rule.match().inPort() != 0
         && rule.instructions().equals(List.of(new Instruction.GotoTable(pipeline.handoffTable())));
   }

@@ -18,6 +18,7 @@ public sealed interface ControllerMessage {
     /** Counts the rules of all tables that have our cookie. */
     OWN_RULE_COUNT,
     METERS,
+    METER_FEATURES,
     /** Reads the statistics of the marker group. A listing would include foreign groups. */
     GROUPS,
     /** Lists the buckets of all groups. */

@@ -83,6 +83,10 @@ public record FlowMatch(
         inPort, ethType, Stream.concat(otherFields.stream(), Stream.of(field)).toList());
   }
 
+  FlowMatch withoutOtherFields() {
+    return otherFields.isEmpty() ? this : copyWith(inPort, ethType, List.of());
+  }
+
   private FlowMatch copyWith(int newInPort, int newEthType, List<MatchField> newFields) {
     return new FlowMatch(
         newInPort,
@@ -116,8 +120,10 @@ public record FlowMatch(
   /** Returns whether an ingress rule or a per-hop rule can have this match. */
   public boolean isReservationMatch() {
     if (!otherFields.isEmpty()) {
-      return otherFields.equals(List.of(MatchField.LAST_LABEL))
-          && copyWith(inPort, ethType, List.of()).isBindingLabel();
+      return withoutOtherFields().isBindingLabel()
+          ? otherFields.equals(List.of(MatchField.LAST_LABEL))
+              || otherFields.equals(List.of(IsolationRules.UNRESTRICTED, MatchField.LAST_LABEL))
+          : isIpv4() && inPort == 0 && otherFields.equals(List.of(IsolationRules.UNRESTRICTED));
     }
     return (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4 || isEthernet());
   }

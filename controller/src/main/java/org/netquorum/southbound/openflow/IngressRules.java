@@ -1,8 +1,31 @@
 package org.netquorum.southbound.openflow;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.netquorum.model.VersionRange;
 /** The rule with which a reservation's packets enter their path. It is always in table 0. */
 public final class IngressRules {
   private IngressRules() {}
+
+  /** Returns the {@code rule} of an Ethernet selector in the form of {@code clusterVersion}. */
+  public static FlowRule convertOuterAddress(FlowRule rule, int clusterVersion) {
+    Action unicast = Pseudowire.SET_UNICAST_DESTINATION;
+    Action multicast = Pseudowire.SET_OUTER_DESTINATION;
+    boolean usesMulticast = clusterVersion >= VersionRange.SECOND_VERSION;
+    int index = rule.getActions().indexOf(usesMulticast ? unicast : multicast);
+    if (index < 0) {
+      return rule;
+    }
+    List<Action> actions = new ArrayList<>(rule.getActions());
+    actions.set(index, usesMulticast ? multicast : unicast);
+    return rule.withInstructions(
+        rule.instructions().stream()
+            .map(instruction ->
+                instruction instanceof Instruction.ApplyActions
+                    ? new Instruction.ApplyActions(actions)
+                    : instruction)
+            .toList());
+  }
 
   /**
    * Creates the rule that meters the packets of {@code match} and sends them to {@code outPort}.

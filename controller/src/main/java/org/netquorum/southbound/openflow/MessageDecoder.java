@@ -178,6 +178,8 @@ public final class MessageDecoder {
       case MULTIPART_METER_CONFIG -> readMeters(body, last);
       case WireFormat.MULTIPART_METER_STATS ->
           body.isReadable() ? readMeterStatistics(body) : SwitchMessage.MeterStatistics.ABSENT;
+      case WireFormat.MULTIPART_METER_FEATURES ->
+          new SwitchMessage.MeterFeatures(body.skipBytes(12).readUnsignedByte());
       case MULTIPART_PORT_STATS -> readPortStatistics(body, last);
       case MULTIPART_PORT_DESC -> {
         List<Port> ports = new ArrayList<>();

@@ -153,6 +153,10 @@ public final class MessageEncoder {
         writeMultipartHeader(WireFormat.MULTIPART_GROUP_DESC, output);
         yield MULTIPART_REQUEST;
       }
+      case METER_FEATURES -> {
+        writeMultipartHeader(WireFormat.MULTIPART_METER_FEATURES, output);
+        yield MULTIPART_REQUEST;
+      }
       case METERS -> writeMeterQuery(MULTIPART_METER_CONFIG, ANY, output);
       case RULES -> writeRuleQuery(MULTIPART_FLOW, 0, 0, output);
       case RULE_COUNT -> writeRuleQuery(MULTIPART_AGGREGATE, 0, 0, output);

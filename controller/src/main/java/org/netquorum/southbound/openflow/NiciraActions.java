@@ -52,6 +52,10 @@ final class NiciraActions {
   /** {@code exit}, which also skips the remaining actions of a rule that has resubmitted. */
   static final Action EXIT = parseAction("ffff0010000023200011000000000000");
 
+  /** {@code push:pkt_mark[31]}. */
+  static final Action READ_LAST_MARK_BIT =
+      parseAction("ffff001800002320001b001f000142040001000000000000");
+
   /** {@code output:metadata[0..15]}. */
   static final Action OUTPUT_TO_METADATA =
       parseAction("ffff001800002320000f000f80000408ffff000000000000");

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.openflow;
 
+import org.netquorum.model.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -16,15 +17,19 @@ import org.netquorum.model.SentinelBudget;
  * 0 are:
  *
  * <pre>
- * 65535        port gates
+ * 65535        port gates, and the purge rule
  * 61000-61001  Ethernet selectors
  * 60000-60999  link probes
  * 50000        label stacks from links, to the pop table
+ * 45000        restricted ports
+ * 40002        the host filter of the BFD address
  * 40001        binding-label rules
  * 40000        per-hop rules
  * 39901-39999  other writers' MPLS entry rules
  * 39900        drops all remaining MPLS
  * 35000-39355  IPv4 ingress rules
+ * 34901-34999  other writers' entry rules that bypass the host filters
+ * 34900        the other host filters
  * 0            sends all remaining packets to the handoff table
  * </pre>
  *
@@ -41,6 +46,8 @@ public record Pipeline(Dialect dialect, int handoffTable) {
   public static final int ETHERNET_BASE_PRIORITY = 61_000;
   public static final int PROBE_PRIORITY = 60_000;
   public static final int SEGMENT_ENTRY_PRIORITY = 50_000;
+  public static final int RESTRICTED_PORT_PRIORITY = 45_000;
+  public static final int SOURCE_FILTER_PRIORITY = 40_002;
   public static final int BINDING_PRIORITY = 40_001;
   public static final int LABEL_PRIORITY = 40_000;
   public static final int MPLS_ENTRY_PRIORITY = 39_950;
@@ -48,6 +55,8 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   /** Above 32768, the priority of a rule whose writer states none. */
   public static final int IPV4_BASE_PRIORITY = 35_000;
+
+  public static final int HOST_FILTER_PRIORITY = 34_900;
 
   public static final int SENTINEL_TIMEOUT_SECONDS = 1;
   private static final int SENTINEL_PRIORITY = 1;
@@ -118,15 +127,16 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   /** Returns the argument of {@link #getKey} for a key of {@link #isReservationKey}. */
   public static FlowMatch getReservationMatch(FlowKey key) {
-    FlowMatch match = key.match();
-    return match.otherFields().isEmpty() ? match : FlowMatch.ofLabel(0, match.label());
+    return key.match().withoutOtherFields();
   }
 
   /** Returns whether a reservation's rule of this or an earlier release can have {@code key}. */
   public static boolean isReservationKey(FlowKey key) {
     return key.table() == 0
         && key.match().isReservationMatch()
-        && (key.equals(getKey(getReservationMatch(key))) || key.equals(getLegacyKey(key)));
+        && (key.equals(getKey(getReservationMatch(key)))
+            || key.equals(getLegacyKey(key))
+            || key.equals(IsolationRules.getRestrictedKey(getReservationMatch(key))));
   }
 
   /** Creates a permanent rule with netquorum's cookie, whose removal the switch reports. */
@@ -154,7 +164,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
    */
   public FlowRule convertRule(FlowRule rule) {
     if (rule.match().isEthernet()) {
-      return rule;
+      return IngressRules.convertOuterAddress(rule, VersionRange.SECOND_VERSION);
     }
     FlowRule converted =
         createOwnRule(

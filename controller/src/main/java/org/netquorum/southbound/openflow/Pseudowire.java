@@ -19,8 +19,14 @@ final class Pseudowire {
   /** Marks a decapsulated frame. The lower 16 bits of the metadata are its egress port. */
   private static final long EGRESS_FLAG = 1 << 16;
 
-  private static final Action SET_OUTER_DESTINATION =
+  /** A bridge along a link never learns a multicast address, so no host can make it filter one. */
+  static final Action SET_OUTER_DESTINATION =
+      new Action.SetField(MatchField.ofEthernetDestination(0x034e_5100_0002L, -1));
+
+  /** The outer destination of cluster version 4. */
+  static final Action SET_UNICAST_DESTINATION =
       new Action.SetField(MatchField.ofEthernetDestination(0x024e_5100_0002L, -1));
+
   private static final Action SET_OUTER_SOURCE =
       new Action.SetField(MatchField.ofEthernetSource(0x024e_5100_0001L, -1));
 

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.openflow;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -28,21 +29,44 @@ public sealed interface SwitchMessage {
   /** The identity of the switch; {@code auxiliaryId} is 0 on a main connection. */
   record Features(long dpid, int auxiliaryId, int tableCount) implements SwitchMessage {}
 
+  /** The meters of Open vSwitch have one band in the kernel datapath, and eight in userspace. */
+  record MeterFeatures(int maxBandCount) implements SwitchMessage {
+    public boolean isKernelDatapath() {
+      return maxBandCount == 1;
+    }
+  }
+
   /** What the controller derives from the switch's description. */
   record Description(Dialect dialect, String software) implements SwitchMessage {
-    private static final Pattern VERSION = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})\\b");
+    private static final Pattern VERSION =
+        Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})\\b(?:\\.([0-9]{1,4}))?");
+
+    /** The first release of each branch that modifies a cached flow by its id, and not its key. */
+    private static final int[][] FIXED_RELEASES = {{2, 17, 8}, {3, 0, 5}, {3, 1, 3}, {3, 2, 1}};
 
     /** Returns false for Open vSwitch, unless it is 3.5 or later, which ended WRONG-55. */
     public boolean supportsNestedPrefixes() {
+      return dialect != Dialect.OPEN_VSWITCH || isAtLeast(3, 5, 0);
+    }
+
+    /** Returns whether the userspace datapath of this version has the defect of SECURITY-610. */
+    public boolean mayModifyWrongFlow() {
+      return dialect == Dialect.OPEN_VSWITCH
+          && !isAtLeast(3, 3, 0)
+          && Arrays.stream(FIXED_RELEASES)
+              .noneMatch(fixed -> isAtLeast(fixed) && !isAtLeast(fixed[0], fixed[1] + 1, 0));
+    }
+
+    private boolean isAtLeast(int... minimum) {
       Matcher version = VERSION.matcher(software);
-      return dialect != Dialect.OPEN_VSWITCH
-          || (version.lookingAt()
-              && Arrays.compare(
-                      new int[] {
-                        Integer.parseInt(version.group(1)), Integer.parseInt(version.group(2))
-                      },
-                      new int[] {3, 5})
-                  >= 0);
+      return version.lookingAt()
+          && Arrays.compare(
+                  IntStream.rangeClosed(1, 3)
+                      .mapToObj(version::group)
+                      .mapToInt(number -> number == null ? 0 : Integer.parseInt(number))
+                      .toArray(),
+                  minimum)
+              >= 0;
     }
   }
 

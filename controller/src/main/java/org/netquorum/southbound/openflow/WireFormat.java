@@ -40,6 +40,7 @@ final class WireFormat {
   static final int MULTIPART_GROUP_DESC = 7;
   static final int MULTIPART_METER_STATS = 9;
   static final int MULTIPART_METER_CONFIG = 10;
+  static final int MULTIPART_METER_FEATURES = 11;
   static final int MULTIPART_PORT_DESC = 13;
 
   static final int MATCH_TYPE_OXM = 1;
@@ -51,10 +52,12 @@ final class WireFormat {
   static final int OXM_ETH_SRC = 0x80000806;
   static final int OXM_ETH_TYPE = 0x80000a02;
   static final int OXM_VLAN_VID = 0x80000c02;
+  static final int OXM_IP_PROTO = 0x80001401;
   static final int OXM_IPV4_SRC = 0x80001604;
   static final int OXM_IPV4_SRC_MASKED = 0x80001708;
   static final int OXM_IPV4_DST = 0x80001804;
   static final int OXM_IPV4_DST_MASKED = 0x80001908;
+  static final int OXM_UDP_DST = 0x80002002;
   static final int OXM_MPLS_LABEL = 0x80004404;
   static final int OXM_MPLS_BOS = 0x80004801;
   static final int OXM_PACKET_TYPE = 0x80005804;

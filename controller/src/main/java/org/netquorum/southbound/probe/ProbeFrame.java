@@ -24,13 +24,17 @@ public record ProbeFrame(
   public static final int MIN_FRAME_BYTES = 60;
 
   static final long MULTICAST_BIT = 0x01L << 40;
+
+  /** Distinguishes the multicast destination of a returned probe from that of a request. */
+  static final long RETURN_BIT = 0x04L << 40;
+
   private static final long REQUEST_ADDRESS = 0x03_4e_51_00_00_01L;
   private static final int HEADER_BYTES = 14;
   private static final int TYPE_OFFSET = 12;
   private static final int TAG_TYPE = 0x8100;
   private static final int TAG_BYTES = 4;
 
-  /** The far switch returns this frame, since its destination is a multicast address. */
+  /** The far switch returns this frame, since its destination is that of a request. */
   static ProbeFrame createRequest(long nonce, long dpid, int port, int mtuBytes) {
     return create(REQUEST_ADDRESS, nonce, dpid, port, mtuBytes);
   }
@@ -80,7 +84,7 @@ public record ProbeFrame(
   }
 
   boolean isRequest() {
-    return (destinationAddress & MULTICAST_BIT) != 0;
+    return (destinationAddress & (MULTICAST_BIT | RETURN_BIT)) == MULTICAST_BIT;
   }
 
   /** Returns the port that returned this frame, which must not be a request. */

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.probe;
 
+import org.netquorum.model.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
@@ -24,7 +25,16 @@ public final class ProbeRules {
 
   private ProbeRules() {}
 
-  public static List<FlowRule> compute(Pipeline pipeline, Inventory inventory, int switchIndex) {
+  /**
+   * From cluster version 5, a probe returns to a multicast address. A bridge along the link would
+   * filter a unicast address that a host has used as its source.
+   */
+  public static List<FlowRule> compute(
+      Pipeline pipeline, Inventory inventory, int switchIndex, int clusterVersion) {
+    long returnBits =
+        clusterVersion >= VersionRange.SECOND_VERSION
+            ? ProbeFrame.MULTICAST_BIT | ProbeFrame.RETURN_BIT
+            : 0;
     Instruction goToReturnRule = new Instruction.GotoTable(pipeline.getFirstPrivateTable());
     PortStamp unlinked =
         new PortStamp(inventory.getSwitch(switchIndex).dpid(), PortStamp.UNLINKED_PORT);
@@ -52,10 +62,10 @@ public final class ProbeRules {
                 Pipeline.PROBE_PRIORITY,
                 PROBE_MATCH.withField(
                     MatchField.ofEthernetDestination(
-                        ProbeFrame.MULTICAST_BIT, ProbeFrame.MULTICAST_BIT))),
+                        ProbeFrame.MULTICAST_BIT, ProbeFrame.MULTICAST_BIT | returnBits))),
             new Instruction.ApplyActions(
                 new Action.SetField(
-                    MatchField.ofEthernetDestination(unlinked.getDestinationAddress(), -1)),
+                    MatchField.ofEthernetDestination(unlinked.getDestinationAddress() | returnBits, -1)),
                 new Action.SetQueue(Pipeline.RESERVED_QUEUE),
                 new Action.Output(Action.Output.IN_PORT))));
     return rules;

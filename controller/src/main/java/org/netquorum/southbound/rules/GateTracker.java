@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.PurgeRules;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -121,7 +122,7 @@ final class GateTracker {
 
   List<FlowRule> createRules() {
     return Stream.concat(
-            streamRulePorts().sorted().mapToObj(GateTracker::createRule),
+            streamRulePorts().sorted().mapToObj(this::createRule),
             unusedPorts.intStream().sorted().mapToObj(GateRules::createStackDropRule))
         .toList();
   }
@@ -130,8 +131,9 @@ final class GateTracker {
     return closedInPorts.intStream().filter(port -> !vacatedPorts.contains(port));
   }
 
-  private static FlowRule createRule(int inPort) {
-    return GateRules.createRule(inPort, /* revision= */ 0);
+  private FlowRule createRule(int inPort) {
+    FlowRule rule = GateRules.createRule(inPort, /* revision= */ 0);
+    return table.getPurgeEntry().isClaimed() ? PurgeRules.convertGateRule(rule) : rule;
   }
 
   /** Replaces each rule of an ingress that outputs on a gated link by a drop rule. */

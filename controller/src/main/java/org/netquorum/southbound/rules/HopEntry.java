@@ -114,6 +114,12 @@ final class HopEntry extends RuleEntry {
     return priority;
   }
 
+  /** A label is unused when its rule is added or deleted, unless the switch had lost that rule. */
+  @Override
+  boolean mayHaveCachedFlows() {
+    return listedPriority != EntryPriority.NEW;
+  }
+
   @Override
   Deletion getDeletion() {
     return !isClaimed() && hasInstalledRule() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;

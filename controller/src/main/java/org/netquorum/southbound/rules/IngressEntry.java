@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.IsolationRules;
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -110,6 +112,10 @@ final class IngressEntry extends RuleEntry {
     }
   }
 
+  boolean hasRecord(Predicate<ReservationRecord> condition) {
+    return records.stream().anyMatch(condition);
+  }
+
   /** Follows {@link #putRecord} of a record with a standby path. */
   void setPrimaryRules(ReturnGuard.PrimaryRules rules) {
     if (returnGuard == null) {
@@ -167,7 +173,10 @@ final class IngressEntry extends RuleEntry {
     ReservationRecord record = IngressState.findUnreleased(records);
     return record != null
         && FlowRule.createCookie(record.createdRevision()) == cookie
-        && key.priority() == match.getPriority();
+        && key.priority() == match.getPriority()
+        && (installedRule == null
+            || !IsolationRules.isRestrictedKey(installedRule.getKey())
+            || IsolationRules.isRestrictedKey(key));
   }
 
   @Override
@@ -238,7 +247,13 @@ final class IngressEntry extends RuleEntry {
     if (state.overlaps().hasRefusedNarrower() || state.hops() == HopStatus.OVERDUE) {
       reportIfRuleMissing(state);
     }
-    DesiredState desired = table.getGates().dropIfGated(state.computeDesiredState());
+    DesiredState desired =
+        table
+            .getIsolation()
+            .convertState(
+                this,
+                IngressState.findUnreleased(records),
+                table.getGates().dropIfGated(state.computeDesiredState()));
     return awaitsRevalidation(state, desired.meter()) || isPaced(state, desired.meter())
         ? new DesiredState(desired.rule(), null, desired.fallbackRule())
         : desired;
@@ -331,7 +346,10 @@ final class IngressEntry extends RuleEntry {
   }
 
   /** Without the frame table, an Ethernet rule would alter the frames that it must drop. */
-  private boolean awaitStaticRules() {
+  private boolean awaitStaticRules(ReservationRecord record) {
+    if (table.getIsolation().isRestricted(record) && record.confirmedRevision() == 0) {
+      return table.getStaticRules().awaitRules(this);
+    }
     return match.isEthernet()
         ? table.getStaticRules().awaitSegmentRules(this)
         : table.getStaticRules().awaitDropRule(this);
@@ -340,7 +358,7 @@ final class IngressEntry extends RuleEntry {
   /** A new path also waits for the static rules of its ingress. */
   private HopStatus awaitHops(ReservationRecord record, Leg leg) {
     PathVersion path = leg.getCurrentPath();
-    if (path == null || (HopConfirmationTracker.awaitsConfirmation(leg) && !awaitStaticRules())) {
+    if (path == null || (HopConfirmationTracker.awaitsConfirmation(leg) && !awaitStaticRules(record))) {
       return HopStatus.PENDING;
     }
     boolean isPathInUse =
@@ -419,7 +437,9 @@ final class IngressEntry extends RuleEntry {
     }
     super.onSucceeded(change);
     if (change.command() instanceof AddRule(FlowRule rule)
-        && !IngressState.hasLegacyPriority(rule)) {
+        && !IngressState.hasLegacyPriority(rule)
+        && !IsolationRules.isRestrictedKey(rule.getKey())
+        && !match.isEthernet()) {
       convertedRule = rule;
     }
     updateCoverage();

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.model.IsolationState;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -41,6 +42,7 @@ public record RuleContext(
     Consumer<RuleId> lostRuleListener,
     GateListener gateListener,
     SwitchObserver observer,
+    IsolationState isolation,
     SwitchoverIndex switchovers) {
   /** The learned limits in the replicated state. */
   public interface LearnedLimits {

@@ -142,10 +142,17 @@ abstract class RuleEntry extends TableEntry implements Runnable {
     }
     return rule.equals(installed)
         ? null
-        : new TableChange(
-            step,
-            new AddRule(rule),
-            installed != null && installed.getKey().equals(rule.getKey()) ? 0 : 1);
+        : new TableChange(step, new AddRule(rule), needsFreeEntry(rule) ? 1 : 0);
+  }
+
+  boolean needsFreeEntry(FlowRule rule) {
+    FlowRule installed = getInstalledRule();
+    return installed == null || !installed.getKey().equals(rule.getKey());
+  }
+
+  /** Returns whether packets may be arriving for the match while its rule changes. */
+  boolean mayHaveCachedFlows() {
+    return true;
   }
 
   private @Nullable TableChange findMeterChange(MeterRate meter) {
@@ -166,6 +173,8 @@ abstract class RuleEntry extends TableEntry implements Runnable {
   void onSent(TableChange change) {
     if (change.command() instanceof AddMeter add) {
       table.getMeters().addReference(add.meterId());
+    } else if (change.step() != METER && mayHaveCachedFlows()) {
+      table.getPurgeEntry().onChangeSent();
     }
   }
 

@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.PurgeRules;
+import org.netquorum.southbound.channel.SwitchChannel;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -45,7 +47,8 @@ public final class RuleTable {
       Reconciler reconciler,
       SwitchConnectionId connectionId,
       Pipeline pipeline,
-      FlowCache cache,
+      PurgeEntry cache,
+      HostIsolation isolation,
       SentinelPool sentinels,
       RevalidationTracker revalidations,
       MeterTable meters,
@@ -168,6 +171,9 @@ public final class RuleTable {
     checkGraphRevision();
     IngressEntry entry = getIngressEntry(RuleLayout.getIngressMatch(record));
     entry.putRecord(record);
+    if (attachment != null && getIsolation().onRecordPut(record)) {
+      checkIsolation();
+    }
     if (record.awaitedRevision() != 0 || record.legs().getFirst().confirmedRevision() == 0) {
       markRequested(entry);
     } else {
@@ -197,6 +203,9 @@ public final class RuleTable {
     IngressEntry entry = ingresses.get(RuleLayout.getIngressMatch(record));
     if (entry != null) {
       entry.removeRecord(record);
+      if (attachment != null) {
+        getIsolation().onRecordRemoved(record);
+      }
       enqueueOrRemove(entry);
     }
   }
@@ -210,6 +219,13 @@ public final class RuleTable {
   /** Gives a new link its static rules. Callers check that before a path can cross the link. */
   public void checkGraphRevision() {
     if (attachment != null && graphRevision != context.inventory().get().getGraphRevision()) {
+      updateStaticRules().forEach(this::enqueue);
+    }
+  }
+
+  /** Follows the cluster version, the tenants' ports and the bookings. Requires an attached table. */
+  public void checkIsolation() {
+    if (getIsolation().updateInputs(ingresses.values(), /* enqueuesEntries= */ true)) {
       updateStaticRules().forEach(this::enqueue);
     }
   }
@@ -261,7 +277,12 @@ public final class RuleTable {
     graphRevision = inventory.getGraphRevision();
     List<FlowRule> rules =
         new ArrayList<>(
-            StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules, unusedLinks));
+            StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules, unusedLinks, getIsolation().getClusterVersion()));
+    getIsolation().addStaticRules(rules);
+    PurgeEntry purge = getPurgeEntry();
+    if (purge.setEnabled(purge.isNeeded() && getIsolation().permitsRule(purge.hasInstalledRule()))) {
+      enqueue(purge);
+    }
     PeerGuard peerGuard = getAttachment().peerGuard();
     peerGuard.selectGuardedLinks(inventory, /* hasGate= */ !gates.isEmpty());
     peerGuard.updateBlockedPorts();
@@ -337,15 +358,18 @@ public final class RuleTable {
       Reconciler reconciler,
       SwitchConnectionId connectionId,
       TableContents actual,
-      Pipeline pipeline,
-      FlowCache cache,
+      SwitchChannel channel,
+      FlowCache flowCache,
       SentinelPool sentinels) {
+    Pipeline pipeline = channel.getPipeline();
+    PurgeEntry cache = new PurgeEntry(this, channel, flowCache);
     attachment =
         new Attachment(
             reconciler,
             connectionId,
             pipeline,
             cache,
+            new HostIsolation(this, switchIndex),
             sentinels,
             new RevalidationTracker(cache),
             new MeterTable(this),
@@ -362,6 +386,7 @@ public final class RuleTable {
     reconciler.getOccupancy(TableKind.METERS).setListedCount(getMeters().getMeterCount());
     listedRules = new ForeignRules(pipeline, actual.listStaticRuleInputs()).listStaticRuleInputs();
     getGates().setGates(gates, ingresses.values());
+    getIsolation().updateInputs(ingresses.values(), /* enqueuesEntries= */ false);
     updateStaticRules();
     if (!ingresses.isEmpty()) {
       getRevalidations().recordChange();
@@ -374,7 +399,7 @@ public final class RuleTable {
         entry.listedPriority =
             !entry.isClaimed()
                 ? EntryPriority.STATIC
-                : entry.hasInstalledRule() && !(entry instanceof FixedEntry)
+                : entry.hasInstalledRule() && (entry instanceof HopEntry || entry instanceof IngressEntry)
                     ? EntryPriority.NEW
                     : entry.getPriority());
     reconciler.start(entries);
@@ -522,6 +547,10 @@ public final class RuleTable {
     getAttachment().cache().runWhenRevalidated(task);
   }
 
+  boolean hasFreeRuleEntry() {
+    return getAttachment().reconciler().getOccupancy(TableKind.RULES).getFreeCount() > 0;
+  }
+
   /** Returns whether the log books more entries than the limit of the switch. */
   boolean isOverbooked() {
     return context.isOverbooked().test(switchIndex);
@@ -559,6 +588,14 @@ public final class RuleTable {
     return getAttachment().overlapGuard();
   }
 
+  HostIsolation getIsolation() {
+    return getAttachment().isolation();
+  }
+
+  PurgeEntry getPurgeEntry() {
+    return getAttachment().cache();
+  }
+
   GateTracker getGates() {
     return getAttachment().gates();
   }
@@ -568,7 +605,8 @@ public final class RuleTable {
   }
 
   private Stream<RuleEntry> streamEntries() {
-    return Stream.of(fixedEntries.values(), hops.values(), ingresses.values())
+    List<PurgeEntry> purges = attachment == null ? List.of() : List.of(attachment.cache());
+    return Stream.of(fixedEntries.values(), purges, hops.values(), ingresses.values())
         .flatMap(entries -> entries.stream());
   }
 
@@ -588,6 +626,9 @@ public final class RuleTable {
     if (hopKey != NO_HOP) {
       return hops.get(hopKey);
     }
+    if (attachment != null && PurgeRules.findIndex(key) >= 0) {
+      return attachment.cache();
+    }
     return Pipeline.isReservationKey(key)
         ? ingresses.get(Pipeline.getReservationMatch(key))
         : fixedEntries.get(key);
@@ -597,6 +638,9 @@ public final class RuleTable {
     long hopKey = findHopKey(getPipeline(), key);
     if (hopKey != NO_HOP) {
       return getHopEntry(hopKey);
+    }
+    if (PurgeRules.findIndex(key) >= 0) {
+      return getPurgeEntry();
     }
     return Pipeline.isReservationKey(key)
         ? getIngressEntry(Pipeline.getReservationMatch(key))

@@ -29,7 +29,8 @@ public final class StaticRules {
       Inventory inventory,
       int switchIndex,
       List<FlowRule> listedRules,
-      Set<Integer> unusedLinks) {
+      Set<Integer> unusedLinks,
+      int clusterVersion) {
     ForeignRules foreign = new ForeignRules(pipeline, listedRules);
     int[] usedRemovedLinks =
         Arrays.stream(inventory.getAllOutgoingLinks(switchIndex))
@@ -54,7 +55,7 @@ public final class StaticRules {
               .distinct()
               .toArray();
       Stream.concat(
-              ProbeRules.compute(pipeline, inventory, switchIndex).stream(),
+              ProbeRules.compute(pipeline, inventory, switchIndex, clusterVersion).stream(),
               TransitRules.createStaticRules(pipeline, linkPorts).stream())
           .filter(rule -> !foreignKeys.contains(rule.getKey()))
           .forEach(rules::add);

@@ -212,6 +212,7 @@ final class MasterSession {
         prepareProbes();
       }
       owned.getRules().checkPorts();
+      owned.getRules().checkIsolation();
       reconciler.tick(nowNanos, elapsedTicks);
     }
     if (ruleMove != null) {
@@ -414,7 +415,7 @@ final class MasterSession {
               new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
       owned
           .getRules()
-          .attach(reconciler, connectionId, actual, channel.getPipeline(), flowCache, sentinels);
+          .attach(reconciler, connectionId, actual, channel, flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onOrphanRulesDeleted));
       monitor.setFlowCache(flowCache);
       prepareProbes();

@@ -173,6 +173,13 @@ public final class SwitchSession implements SwitchConnection.Handler {
     }
     if (message instanceof SwitchMessage.Description description) {
       channel.setDescription(description);
+      if (channel.needsCachePurges()) {
+        // The reply precedes the listing of the tables.
+        descriptionXid = channel.sendNow(Request.METER_FEATURES);
+      }
+    }
+    if (message instanceof SwitchMessage.MeterFeatures features) {
+      channel.setMeterFeatures(features);
     }
     if (state != State.IDENTIFIED) {
       continueHandshake(xid, message);

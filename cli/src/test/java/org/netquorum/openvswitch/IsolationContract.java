@@ -1,0 +1,121 @@
+package org.netquorum.openvswitch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.netquorum.openvswitch.DiamondNetwork.H2_ADDRESS;
+import static org.netquorum.openvswitch.DiamondNetwork.H3_PORT;
+import static org.netquorum.openvswitch.DiamondNetwork.H4_PORT;
+import static org.netquorum.openvswitch.Frames.VLAN_7;
+import static org.netquorum.openvswitch.Frames.VLAN_8;
+import static org.netquorum.openvswitch.Frames.createFrame;
+import static org.netquorum.openvswitch.Frames.createLabeledFrame;
+import static org.netquorum.openvswitch.Frames.encodeFrame;
+import static org.netquorum.operations.Polling.waitUntil;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.DeleteTenantRequest;
+import org.netquorum.api.Match;
+import org.netquorum.api.Tenant;
+import org.netquorum.api.TenantEndpoint;
+import org.netquorum.openvswitch.Testbed.FrameStream;
+
+/** No host reaches another customer or a link's own protocols, on each datapath. */
+abstract class IsolationContract extends ServiceContract {
+  private static final int UDP_DESTINATION_OFFSET = 36;
+
+  IsolationContract(Datapath datapath) {
+    super(datapath);
+  }
+
+  /** Regression test of SECURITY-611. */
+  @Test
+  void portOfATenantReachesOnlyTheReservationsThatNameIt() throws Exception {
+    Match portless = TO_H2.toBuilder().clearInPort().setVlan(7).build();
+    reservePath("portless", 1, portless);
+    int label = client.reserve(createRequest("label", 1).build()).getBindingLabel();
+    reservePath(
+        "own", 1, Match.newBuilder().setInPort(H4_PORT).setVlan(8).setEgressPort(H3_PORT).build());
+    try (FrameStream stream = startConformingStream(createFrame(VLAN_7))) {
+      client.putTenant(
+          Tenant.newBuilder()
+              .setName("other")
+              .addEndpoints(TenantEndpoint.newBuilder().setSwitch("s1").setPort(H4_PORT))
+              .build());
+      repairs.add(
+          () -> client.deleteTenant(DeleteTenantRequest.newBuilder().setName("other").build()));
+      waitUntil(
+          () -> network.listFlows("s1"),
+          rules -> rules.size() == 3 && countMatching(rules, "metadata=0/0x8000") == 2);
+      stopAndAssertDelivered("h2", stream);
+    }
+    // The reply follows a revalidation, which also covers the changes above.
+    reservePath("later", 1, TO_H2.toBuilder().clearInPort().setVlan(9).build());
+    assertCarried("h4", createFrame(VLAN_8), "h3", createFrame(VLAN_8));
+
+    addForeignRule("s1", "table=100,metadata=0,actions=output:" + DiamondNetwork.H1_PORT);
+    assertCarried("h4", createFrame(VLAN_7), "h1", createFrame(VLAN_7));
+    try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(label), 70)) {
+      waitUntil(() -> countPackets("s1", "table=0,priority=39900"), count -> count >= 10);
+    }
+    assertEquals(0, countPackets("s1", "table=0,priority=40001"));
+  }
+
+  /** Regression test of SECURITY-615 and of the BFD address of SECURITY-616. */
+  @Test
+  void handoffTableGetsNoFrameThatALinkWouldTakeForItsOwn() throws Exception {
+    addForeignRule("s1", "table=100,actions=output:" + H4_PORT);
+    byte[] bfd = createFrame();
+    ByteBuffer.wrap(bfd).putShort(UDP_DESTINATION_OFFSET, (short) 3784);
+    byte[] fromBfdAddress = createFrame();
+    ByteBuffer.wrap(fromBfdAddress).put(6, HexFormat.of().parseHex("002320000001"));
+    assertDelivered("h4", createFrame(VLAN_7, VLAN_8));
+    assertDropped(bfd);
+    assertDropped(fromBfdAddress);
+    for (String type : List.of("8100", "88a8")) {
+      byte[] frame = encodeFrame("8100000081000000" + type + "0000" + "884700010140");
+      assertDropped(Arrays.copyOf(frame, 1400));
+    }
+
+    addForeignRule(
+        "s1",
+        "priority=34950,in_port=%d,udp,tp_dst=3784,actions=goto_table:100"
+            .formatted(DiamondNetwork.H1_PORT));
+    assertDelivered("h4", bfd);
+    reservePath("bfd", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
+    assertDelivered("h2", bfd);
+    assertDropped(fromBfdAddress);
+  }
+
+  /**
+   * Regression test of SECURITY-610. The cached flow of one tag covers the older one of two tags,
+   * and the first stream puts its mask first in the order of the search.
+   */
+  @Test
+  void releaseStopsTheTrafficOfOverlappingCachedFlows() throws Exception {
+    reservePath("released", 20, TO_H2);
+    // This keeps the shared rules of the long path to h2.
+    reservePath("kept", 10, TO_H2.toBuilder().setInPort(H4_PORT).build());
+    try (FrameStream first = startConformingStream(createFrame(VLAN_8))) {
+      waitUntilSent(first, 10);
+      try (FrameStream twoTags = testbed.startStream("h1", createFrame(VLAN_7, VLAN_8), 500)) {
+        // The exact-match cache takes one packet in 100.
+        waitUntilSent(twoTags, 750);
+        try (FrameStream oneTag = startConformingStream(createFrame(VLAN_7))) {
+          waitUntilSent(oneTag, 10);
+          releaseReservation(client, "released");
+          assertDropped(createFrame(VLAN_7, VLAN_8));
+        }
+      }
+    }
+    if (datapath == Datapath.KERNEL) {
+      assertEquals(0, countMatching(network.listStaticRules("s1"), "pkt_mark"));
+    }
+  }
+
+  private static long countMatching(List<String> rules, String text) {
+    return rules.stream().filter(rule -> rule.contains(text)).count();
+  }
+}

@@ -1,0 +1,170 @@
+package org.netquorum.southbound;
+
+import java.util.Map;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.model.Grant;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.RestrictedPorts;
+import org.netquorum.model.TrafficMatch;
+import org.netquorum.model.VersionRange;
+import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.IsolationRules;
+import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.Lookup;
+import org.netquorum.switchmodel.Packet;
+
+/** Regression tests of SECURITY-611 and SECURITY-615, in virtual time. */
+class HostIsolationTest {
+  private static final int OPEN_PORT = 10;
+  private static final int RESTRICTED_PORT = 11;
+  private static final int ADDRESS = 0x0a000001;
+  private static final RestrictedPorts OTHER_TENANT =
+      new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of("other")));
+
+  private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
+  private final FakeSwitch source = fixture.getSwitch(0);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newReservationWithoutAPortNeverTakesARestrictedPort(boolean isLabeled) {
+    restartAsOpenVSwitch();
+    source.restrictedPorts = OTHER_TENANT;
+    int slot = reservePortless(isLabeled);
+    for (int millis = 0; millis < 500; millis++) {
+      assertFalse(isForwarded(slot, RESTRICTED_PORT));
+      fixture.events.runFor(1);
+    }
+    assertTrue(fixture.records.get(slot).isConfirmed() && isForwarded(slot, OPEN_PORT));
+
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(3000);
+    assertEquals(List.of(), source.listRules());
+    assertEquals(0, countPortRules());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void finalizationRestrictsAnInstalledRuleWithoutAGap(boolean isLabeled) {
+    fixture.clusterVersion = VersionRange.FIRST_VERSION;
+    restartAsOpenVSwitch();
+    source.restrictedPorts = OTHER_TENANT;
+    int slot = reservePortless(isLabeled);
+    fixture.events.runFor(2000);
+    assertTrue(isForwarded(slot, RESTRICTED_PORT));
+    assertFalse(holdsAnyHostFilter());
+
+    int listingCount = source.listingCount;
+    source.commandListener = () -> assertTrue(isForwarded(slot, OPEN_PORT));
+    fixture.clusterVersion = VersionRange.SECOND_VERSION;
+    fixture.events.runFor(2000);
+    assertFalse(isForwarded(slot, RESTRICTED_PORT));
+    assertTrue(source.tables.listAllRules().containsAll(IsolationRules.createHostFilters()));
+    assertEquals(1, source.listRules().size());
+    assertEquals(listingCount, source.listingCount);
+
+    int commandCount = source.executed.size();
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(3000);
+    assertEquals(commandCount, source.executed.size());
+    fixture.reroute(slot, 1, 0, 2, 1);
+    fixture.events.runFor(2000);
+    assertTrue(fixture.records.get(slot).isConfirmed());
+    assertFalse(isForwarded(slot, RESTRICTED_PORT));
+
+    source.restrictedPorts = RestrictedPorts.NONE;
+    fixture.events.runFor(3000);
+    assertTrue(isForwarded(slot, RESTRICTED_PORT));
+  }
+
+  @Test
+  void tenantKeepsItsOwnPort() {
+    restartAsOpenVSwitch();
+    source.restrictedPorts = new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of("other", Grant.DEFAULT_TENANT)));
+    int slot = reservePortless(/* isLabeled= */ true);
+    fixture.events.runFor(2000);
+    assertTrue(isForwarded(slot, RESTRICTED_PORT));
+    assertEquals(0, countPortRules());
+  }
+
+  @Test
+  void standardSwitchDropsTheLabelsOfARestrictedPort() {
+    source.restrictedPorts = OTHER_TENANT;
+    int slot = reservePortless(/* isLabeled= */ true);
+    fixture.events.runFor(2000);
+    assertTrue(isForwarded(slot, OPEN_PORT));
+    assertFalse(isForwarded(slot, RESTRICTED_PORT));
+  }
+
+  /** Asserts the symptom of the known issue SECURITY-611. */
+  @Test
+  void standardSwitchGivesTheIpv4PacketsOfARestrictedPortToAnotherTenant() {
+    source.restrictedPorts = OTHER_TENANT;
+    int slot = reservePortless(/* isLabeled= */ false);
+    fixture.events.runFor(2000);
+    assertTrue(isForwarded(slot, RESTRICTED_PORT));
+  }
+
+  @Test
+  void tableWithoutBookedEntriesGetsNoFurtherRuleUntilItHasThem() {
+    fixture.clusterVersion = VersionRange.FIRST_VERSION;
+    restartAsOpenVSwitch();
+    source.restrictedPorts = OTHER_TENANT;
+    int slot = reservePortless(/* isLabeled= */ true);
+    fixture.events.runFor(2000);
+    source.exceedsDeclaredRuleLimit = true;
+    fixture.clusterVersion = VersionRange.SECOND_VERSION;
+    fixture.events.runFor(3000);
+    assertFalse(holdsAnyHostFilter());
+    assertEquals(0, countPortRules());
+    assertTrue(isForwarded(slot, OPEN_PORT));
+
+    source.exceedsDeclaredRuleLimit = false;
+    fixture.events.runFor(2000);
+    source.exceedsDeclaredRuleLimit = true;
+    fixture.events.runFor(3000);
+    assertTrue(holdsAnyHostFilter());
+    assertFalse(isForwarded(slot, RESTRICTED_PORT));
+  }
+
+  private void restartAsOpenVSwitch() {
+    source.dialect = Dialect.OPEN_VSWITCH;
+    source.restart();
+    fixture.connectAll();
+    fixture.events.runFor(3000);
+  }
+
+  private int reservePortless(boolean isLabeled) {
+    return fixture.reserve(isLabeled ? null : new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 0, 1);
+  }
+
+  private boolean isForwarded(int slot, int inPort) {
+    Packet packet =
+        new Packet().setField(Field.IN_PORT, inPort).setField(Field.IPV4_DESTINATION, ADDRESS);
+    if (fixture.records.get(slot).demand().match() == null) {
+      packet.pushLabel(fixture.records.get(slot).bindingLabel());
+    }
+    return !source.tables.model.tracePacket(packet, Lookup.TABLES).outputs().isEmpty();
+  }
+
+  private boolean holdsAnyHostFilter() {
+    return IsolationRules.createHostFilters().stream()
+        .anyMatch(source.tables.listAllRules()::contains);
+  }
+
+  private long countPortRules() {
+    return source.tables.listAllRules().stream()
+        .mapToInt(FlowRule::priority)
+        .filter(priority -> priority == Pipeline.RESTRICTED_PORT_PRIORITY)
+        .count();
+  }
+}
