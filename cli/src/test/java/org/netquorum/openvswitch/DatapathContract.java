@@ -413,18 +413,16 @@ abstract class DatapathContract {
         "ovs-vsctl remove open_vswitch . other-config max-idle max-revalidator n-revalidator-threads; ovs-appctl -t $PWD/control.sock revalidator/purge");
     addForeignRule(
         "s1", "table=100,udp,in_port=%d,actions=move:udp_src->reg0[0..15]".formatted(H4_PORT));
-    for (int attempt = 0; network.countCachedFlows("s1") < flowCount; attempt++) {
-      assertTrue(attempt < 30, "cached flows: " + network.countCachedFlows("s1"));
-      testbed.sendFlows("h4", flowCount);
-      // Each round raises the limit of the cache by 1,000 flows.
-      testbed.runScript(
-          "s1",
-          "for round in {1..10}; do ovs-ofctl -O OpenFlow13 del-flows s1 table=200; ovs-appctl -t $PWD/control.sock revalidator/wait; done");
-    }
+    fillFlowCache(flowCount);
+    // Each change empties the cache of a switch with a purge rule.
+    boolean isPurged = network.listStaticRules("s1").toString().contains("pkt_mark");
     List<Long> installationMillis = new ArrayList<>();
     for (int vlan = 1; vlan <= 10; vlan++) {
       byte[] frame = createFrame("8100%04x".formatted(vlan));
       assertDropped(frame);
+      if (isPurged) {
+        fillFlowCache(flowCount);
+      }
       long startNanos = System.nanoTime();
       // On the kernel's emulated processor, two rounds can outlast the wait of one call.
       ReserveRequest request =
@@ -432,14 +430,31 @@ abstract class DatapathContract {
       waitUntil(() -> client.reserve(request).getState(), ReservationState.INSTALLED::equals);
       installationMillis.add((System.nanoTime() - startNanos) / 1_000_000);
       assertDelivered("h2", frame);
+      if (isPurged) {
+        fillFlowCache(flowCount);
+      }
       ReleaseRequest release =
           ReleaseRequest.newBuilder().setId("cached").setRequestId(vlan).build();
       waitUntil(() -> client.release(release), ReleaseResponse::getConfirmed);
       assertDropped(frame);
     }
-    assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
+    assertTrue(isPurged || network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
     System.out.printf(
         "INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
+  }
+
+  private void fillFlowCache(int flowCount) {
+    for (int attempt = 0; network.countCachedFlows("s1") < flowCount; attempt++) {
+      assertTrue(attempt < 30, "cached flows: " + network.countCachedFlows("s1"));
+      testbed.sendFlows("h4", flowCount);
+      if (network.countCachedFlows("s1") >= flowCount) {
+        return;
+      }
+      // Each round raises the limit of the cache by 1,000 flows.
+      testbed.runScript(
+          "s1",
+          "for round in {1..10}; do ovs-ofctl -O OpenFlow13 del-flows s1 table=200; ovs-appctl -t $PWD/control.sock revalidator/wait; done");
+    }
   }
 
   @Test

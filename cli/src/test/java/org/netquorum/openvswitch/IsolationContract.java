@@ -53,10 +53,10 @@ abstract class IsolationContract extends ServiceContract {
     }
     // The reply follows a revalidation, which also covers the changes above.
     reservePath("later", 1, TO_H2.toBuilder().clearInPort().setVlan(9).build());
-    assertCarried("h4", createFrame(VLAN_8), "h3", createFrame(VLAN_8));
+    assertDeliveredFromH4("h3", createFrame(VLAN_8));
 
     addForeignRule("s1", "table=100,metadata=0,actions=output:" + DiamondNetwork.H1_PORT);
-    assertCarried("h4", createFrame(VLAN_7), "h1", createFrame(VLAN_7));
+    assertDeliveredFromH4("h1", createFrame(VLAN_7));
     try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(label), 70)) {
       waitUntil(() -> countPackets("s1", "table=0,priority=39900"), count -> count >= 10);
     }
@@ -112,6 +112,13 @@ abstract class IsolationContract extends ServiceContract {
     }
     if (datapath == Datapath.KERNEL) {
       assertEquals(0, countMatching(network.listStaticRules("s1"), "pkt_mark"));
+    }
+  }
+
+  private void assertDeliveredFromH4(String host, byte[] frame) throws Exception {
+    try (FrameStream stream = testbed.startStream("h4", frame, CONFORMING_FRAMES_PER_SECOND)) {
+      waitUntilSent(stream, 10);
+      stopAndAssertDelivered(host, stream);
     }
   }
 

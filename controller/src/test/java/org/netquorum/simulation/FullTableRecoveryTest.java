@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.TableKind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,6 +27,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.model.SentinelBudget;
+import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TestRules;
@@ -38,7 +38,8 @@ import org.netquorum.southbound.openflow.TestRules;
  */
 class FullTableRecoveryTest {
   private static final int MAX_RULE_COUNT = 24 + SentinelBudget.MIN_COUNT;
-  private static final int DECLARED_RULE_COUNT = TableKind.FIXED_RULE_COUNT + 15 + SentinelBudget.MIN_COUNT;
+  private static final int DECLARED_RULE_COUNT =
+      TableKind.FIXED_RULE_COUNT + 15 + SentinelBudget.MIN_COUNT;
   private static final int FIRST_LINK_OF_X = 0;
   private static final int FIRST_LINK_OF_Y = 2;
 
@@ -74,7 +75,10 @@ class FullTableRecoveryTest {
             DeploymentSettings.create(3, topology.build()), new SplittableRandom(1));
     deployment.loadInventory();
     for (String id : limitedIds) {
-      getSwitch(id).getTables().model.setMaxRuleCount(isDeclared ? DECLARED_RULE_COUNT : MAX_RULE_COUNT);
+      getSwitch(id)
+          .getTables()
+          .model
+          .setMaxRuleCount(isDeclared ? DECLARED_RULE_COUNT : MAX_RULE_COUNT);
     }
     for (int link = 0; !allowsSegments && link < topology.getLinksCount(); link++) {
       DataPlane dataPlane = deployment.getDataPlane();

@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.TableKind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -30,6 +29,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.model.TableKind;
 import org.netquorum.simulation.checker.BookedForwarding;
 
 /**

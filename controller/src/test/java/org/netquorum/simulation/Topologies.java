@@ -1,10 +1,10 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.TableKind;
 import java.util.random.RandomGenerator;
 import org.netquorum.api.Node;
 import org.netquorum.api.Topology;
 import org.netquorum.model.SentinelBudget;
+import org.netquorum.model.TableKind;
 
 /** Generates the physical networks of simulated deployments. */
 public final class Topologies {
@@ -30,7 +30,11 @@ public final class Topologies {
               .count();
       node.addAccessPortsBuilder().setPort(ACCESS_PORT).setCapacityMbps(random.nextInt(80, 300));
       if (random.nextInt(4) > 0) {
-        node.setMaxRules(3 * (int) linkCount + SentinelBudget.MIN_COUNT + TableKind.FIXED_RULE_COUNT + random.nextInt(3, 15));
+        node.setMaxRules(
+            3 * (int) linkCount
+                + SentinelBudget.MIN_COUNT
+                + TableKind.FIXED_RULE_COUNT
+                + random.nextInt(3, 15));
       }
       if (random.nextBoolean()) {
         node.setMaxMeters(random.nextInt(2, 8));

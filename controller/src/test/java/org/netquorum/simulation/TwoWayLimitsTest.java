@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.model.TableKind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,6 +20,7 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.model.TableKind;
 
 /** Two-way reservations against the declared limits of one switch or access port. */
 class TwoWayLimitsTest extends ThreeRouteFixture {
@@ -91,7 +91,8 @@ class TwoWayLimitsTest extends ThreeRouteFixture {
   @ParameterizedTest
   @CsvSource({"a, 31", "a, 32", "a, 33", "a, 34", "b, 31", "b, 32", "b, 33", "b, 34"})
   void eachEndBooksAnIngressAndAnEgress(String switchId, int furtherRuleCount) {
-    startWithLimit(switchId, node -> node.setMaxRules(TableKind.FIXED_RULE_COUNT + furtherRuleCount));
+    startWithLimit(
+        switchId, node -> node.setMaxRules(TableKind.FIXED_RULE_COUNT + furtherRuleCount));
     int count = reserveUntilRefused("max_rules");
     assertTrue(count >= 3, "count: " + count);
     assertFalse(getSwitch(switchId).hasRefusedAsFull());

@@ -1,7 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.DemandOptions;
-import org.netquorum.model.VersionRange;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -17,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
@@ -31,6 +30,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.state.BlockWriter;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.state.NewPath;

@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.RestrictedPorts;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import com.google.protobuf.ByteString;
@@ -41,6 +40,7 @@ import org.netquorum.model.RecordCopy;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.RuleMemoryLimit;
 import org.netquorum.model.SharedRuleTable;
 import org.netquorum.model.StateClass;

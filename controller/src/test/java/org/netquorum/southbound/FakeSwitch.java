@@ -1,6 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.model.RestrictedPorts;
 import static org.netquorum.model.EventQueue.MILLISECOND;
 
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.netquorum.model.RestrictedPorts;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Command;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;

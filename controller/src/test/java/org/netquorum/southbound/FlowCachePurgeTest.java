@@ -21,7 +21,15 @@ class FlowCachePurgeTest {
   private List<Integer> indexesAtLastChange = List.of();
 
   @ParameterizedTest
-  @CsvSource({"3.1.0, true, 5, 1", "3.1.0, true, 4, 0", "3.1.0, false, 5, 0", "3.1.3, true, 5, 0", "3.2.0, true, 5, 1", "3.3.0, true, 5, 0", "unknown, true, 5, 1"})
+  @CsvSource({
+    "3.1.0, true, 5, 1",
+    "3.1.0, true, 4, 0",
+    "3.1.0, false, 5, 0",
+    "3.1.3, true, 5, 0",
+    "3.2.0, true, 5, 1",
+    "3.3.0, true, 5, 0",
+    "unknown, true, 5, 1"
+  })
   void onlyADefectiveDatapathGetsAPurgeRule(
       String version, boolean isUserspace, int clusterVersion, int expectedCount) {
     fixture.clusterVersion = clusterVersion;

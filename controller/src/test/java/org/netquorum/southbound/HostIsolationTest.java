@@ -1,11 +1,11 @@
 package org.netquorum.southbound;
 
-import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +89,8 @@ class HostIsolationTest {
   @Test
   void tenantKeepsItsOwnPort() {
     restartAsOpenVSwitch();
-    source.restrictedPorts = new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of("other", Grant.DEFAULT_TENANT)));
+    source.restrictedPorts =
+        new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of("other", Grant.DEFAULT_TENANT)));
     int slot = reservePortless(/* isLabeled= */ true);
     fixture.events.runFor(2000);
     assertTrue(isForwarded(slot, RESTRICTED_PORT));
@@ -144,7 +145,8 @@ class HostIsolationTest {
   }
 
   private int reservePortless(boolean isLabeled) {
-    return fixture.reserve(isLabeled ? null : new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 0, 1);
+    return fixture.reserve(
+        isLabeled ? null : new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 0, 1);
   }
 
   private boolean isForwarded(int slot, int inPort) {

@@ -76,8 +76,7 @@ class OwnAddressTest {
     finalizeUpgrade();
     fixture.reserve(MATCH, 1, 0, 1);
     fixture.events.runFor(2000);
-    Packet packet =
-        new Packet().setField(Field.IN_PORT, ACCESS_PORT).setField(Field.ETH_SOURCE, 7);
+    Packet packet = new Packet().setField(Field.IN_PORT, ACCESS_PORT).setField(Field.ETH_SOURCE, 7);
     assertEquals(7, forwardPacket(packet).getField(Field.ETH_SOURCE));
   }
 

@@ -1,13 +1,13 @@
 package org.netquorum.southbound;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import org.netquorum.model.ReservationRecord.Phase;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.FlowRule;

@@ -1,7 +1,5 @@
 package org.netquorum.southbound;
 
-import org.netquorum.southbound.openflow.IsolationRules;
-import org.netquorum.model.VersionRange;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -12,7 +10,9 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.SentinelBudget;
 import org.netquorum.model.TableKind;
+import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.rules.StaticRules;
 
@@ -38,8 +38,17 @@ class StaticRuleBookingTest {
     Pipeline pipeline = Pipeline.forSwitch(dialect, 254, HandoffTable.DEFAULT);
     for (int switchIndex = 0; switchIndex < switches.size(); switchIndex++) {
       assertEquals(
-          StaticRules.compute(pipeline, inventory, switchIndex, List.of(), Set.of(), VersionRange.SECOND_VERSION).size()
- + IsolationRules.createHostFilters().size() + PURGE_RULE_COUNT + UNUSED_RULE_COUNT
+          StaticRules.compute(
+                      pipeline,
+                      inventory,
+                      switchIndex,
+                      List.of(),
+                      Set.of(),
+                      VersionRange.SECOND_VERSION)
+                  .size()
+              + IsolationRules.createHostFilters().size()
+              + PURGE_RULE_COUNT
+              + UNUSED_RULE_COUNT
               + 1
               + inventory.getOutgoingLinks(switchIndex).length
               + (dialect == Dialect.OPEN_VSWITCH ? 0 : ETHERNET_RULE_COUNT)

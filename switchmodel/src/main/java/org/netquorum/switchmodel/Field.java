@@ -60,7 +60,8 @@ public enum Field {
     return switch (this) {
       case MPLS_TRAFFIC_CLASS, MPLS_BOTTOM_OF_STACK, MPLS_LABEL ->
           etherType == OpenFlow.ETHER_TYPE_MPLS;
-      case IPV4_SOURCE, IPV4_DESTINATION, IP_PROTOCOL, UDP_DESTINATION -> etherType == OpenFlow.ETHER_TYPE_IPV4;
+      case IPV4_SOURCE, IPV4_DESTINATION, IP_PROTOCOL, UDP_DESTINATION ->
+          etherType == OpenFlow.ETHER_TYPE_IPV4;
       default -> true;
     };
   }

@@ -33,7 +33,14 @@ final class TenantErrors {
     Demand demand = request.findDemand(state);
     // The refusal may be that of an earlier attempt.
     String endpoint =
-        demand == null ? null : state.getTenants().findDeniedEndpoint(state.getInventory(), demand, /* isOperator= */ request.grant().tenant() == null);
+        demand == null
+            ? null
+            : state
+                .getTenants()
+                .findDeniedEndpoint(
+                    state.getInventory(),
+                    demand,
+                    /* isOperator= */ request.grant().tenant() == null);
     return new ApiException(
         Reason.PERMISSION_DENIED,
         "%s is not an endpoint of tenant \"%s\""

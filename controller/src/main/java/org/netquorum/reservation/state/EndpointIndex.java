@@ -20,7 +20,8 @@ final class EndpointIndex {
 
   private final Map<String, RestrictedPorts> portsBySwitch;
 
-  private EndpointIndex(Multiset<String> wholeSwitches, Map<String, RestrictedPorts> portsBySwitch) {
+  private EndpointIndex(
+      Multiset<String> wholeSwitches, Map<String, RestrictedPorts> portsBySwitch) {
     this.wholeSwitches = wholeSwitches;
     this.portsBySwitch = portsBySwitch;
   }

@@ -40,6 +40,9 @@ import org.netquorum.reservation.wire.InventoryChunk;
  * thread has a {@link #copy} that is ahead of it.
  */
 public final class ReplicaState {
+  /** Open vSwitch pushes labels behind an LLC/SNAP header, which the next switch reads as this. */
+  private static final int SNAP_LABEL = 0xaaaa0;
+
   final RecordStore store;
   final RequestHistory history;
   final CancelledReserves cancelledReserves;
@@ -372,7 +375,9 @@ public final class ReplicaState {
   /** Skips {@code takenLabel}, which the same decision takes at that switch. */
   public int findFreeBindingLabel(int switchIndex, int takenLabel) {
     return store.bindingLabels.findFreeLabel(
-        switchIndex, label -> label == takenLabel || store.isLostLabel(switchIndex, label));
+        switchIndex,
+        label ->
+            label == takenLabel || label == SNAP_LABEL || store.isLostLabel(switchIndex, label));
   }
 
   /** Returns the binding label that release 0.1.0 issued, which ignored replaced switches. */

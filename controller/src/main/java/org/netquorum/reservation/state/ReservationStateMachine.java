@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.model.RestrictedPorts;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +20,7 @@ import org.netquorum.model.RecordCopy;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.SharedRuleTable;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.wire.InventoryChange;

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.model.RestrictedPorts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.wire.LearnedLimit;
 

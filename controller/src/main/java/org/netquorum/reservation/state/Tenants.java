@@ -1,17 +1,17 @@
 package org.netquorum.reservation.state;
 
-import java.util.stream.Stream;
-import org.netquorum.model.RestrictedPorts;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.Grant;
+import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.wire.StoredTenant;
 
@@ -23,7 +23,8 @@ public final class Tenants {
   public static final int WHOLE_SWITCH = 0;
 
   public static final Tenants INITIAL =
-      new Tenants(Map.of(), EndpointIndex.EMPTY).withChanges(List.of(), List.of(), /* sequence= */ 0);
+      new Tenants(Map.of(), EndpointIndex.EMPTY)
+          .withChanges(List.of(), List.of(), /* sequence= */ 0);
 
   private record Entry(
       StoredTenant limits,
@@ -134,7 +135,8 @@ public final class Tenants {
    * Describes an end of {@code demand} that its tenant may not use, or returns null. Only an
    * operator may give the default tenant an endpoint of another one.
    */
-  public @Nullable String findDeniedEndpoint(Inventory inventory, Demand demand, boolean isOperator) {
+  public @Nullable String findDeniedEndpoint(
+      Inventory inventory, Demand demand, boolean isOperator) {
     Entry entry = getEntry(demand.options().tenant());
     if (endpoints.isEmpty()
         || (isOperator && entry.portsBySwitch().isEmpty() && entry.limits().getName().isEmpty())) {

@@ -95,7 +95,10 @@ public final class ForeignRules {
   /** Returns the rules in table 0 and the private tables, except the entry rules. */
   List<FlowRule> listMisplacedRules() {
     return rules.stream()
-        .filter(rule -> pipeline.isOwnedTable(rule.table()) && !isMplsEntryRule(rule) && !isFilterEntryRule(rule))
+        .filter(rule ->
+            pipeline.isOwnedTable(rule.table())
+                && !isMplsEntryRule(rule)
+                && !isFilterEntryRule(rule))
         .toList();
   }
 

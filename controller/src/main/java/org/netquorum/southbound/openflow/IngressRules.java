@@ -3,6 +3,7 @@ package org.netquorum.southbound.openflow;
 import java.util.ArrayList;
 import java.util.List;
 import org.netquorum.model.VersionRange;
+
 /** The rule with which a reservation's packets enter their path. It is always in table 0. */
 public final class IngressRules {
   private IngressRules() {}

@@ -36,8 +36,10 @@ public final class IsolationRules {
             .withField(MatchField.of(WireFormat.OXM_IP_PROTO, IP_PROTOCOL_UDP, -1))
             .withField(MatchField.of(WireFormat.OXM_UDP_DST, BFD_PORT, -1));
     return Stream.of(
-            new FlowKey(0, Pipeline.HOST_FILTER_PRIORITY, FlowMatch.ANY.withEthType(ETH_TYPE_8021Q)),
-            new FlowKey(0, Pipeline.HOST_FILTER_PRIORITY, FlowMatch.ANY.withEthType(ETH_TYPE_8021AD)),
+            new FlowKey(
+                0, Pipeline.HOST_FILTER_PRIORITY, FlowMatch.ANY.withEthType(ETH_TYPE_8021Q)),
+            new FlowKey(
+                0, Pipeline.HOST_FILTER_PRIORITY, FlowMatch.ANY.withEthType(ETH_TYPE_8021AD)),
             new FlowKey(0, Pipeline.HOST_FILTER_PRIORITY, bfd),
             new FlowKey(
                 0,

@@ -1,12 +1,12 @@
 package org.netquorum.southbound.openflow;
 
-import org.netquorum.model.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.SentinelBudget;
+import org.netquorum.model.VersionRange;
 
 /**
  * The table layout of one switch. {@link IngressRules}, {@link TransitRules} and {@link GateRules}

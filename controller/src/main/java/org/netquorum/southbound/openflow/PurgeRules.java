@@ -15,7 +15,8 @@ public final class PurgeRules {
   public static final int COUNT = 31;
 
   private static final int NXM_PKT_MARK = 0x00014204;
-  private static final MatchField IMPOSSIBLE_METADATA = MatchField.ofMetadata(0x4e51_ffff_0000_0001L, -1);
+  private static final MatchField IMPOSSIBLE_METADATA =
+      MatchField.ofMetadata(0x4e51_ffff_0000_0001L, -1);
 
   private static final List<FlowKey> KEYS =
       IntStream.range(0, COUNT)

@@ -1,10 +1,10 @@
 package org.netquorum.southbound.openflow;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A message from a switch. */
 public sealed interface SwitchMessage {

@@ -1,9 +1,9 @@
 package org.netquorum.southbound.probe;
 
-import org.netquorum.model.VersionRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.openflow.Action;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -65,7 +65,8 @@ public final class ProbeRules {
                         ProbeFrame.MULTICAST_BIT, ProbeFrame.MULTICAST_BIT | returnBits))),
             new Instruction.ApplyActions(
                 new Action.SetField(
-                    MatchField.ofEthernetDestination(unlinked.getDestinationAddress() | returnBits, -1)),
+                    MatchField.ofEthernetDestination(
+                        unlinked.getDestinationAddress() | returnBits, -1)),
                 new Action.SetQueue(Pipeline.RESERVED_QUEUE),
                 new Action.Output(Action.Output.IN_PORT))));
     return rules;

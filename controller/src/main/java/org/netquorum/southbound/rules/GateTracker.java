@@ -1,6 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.openflow.PurgeRules;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.netquorum.model.Gate;
 import org.netquorum.model.GateListener.Report;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
+import org.netquorum.southbound.openflow.PurgeRules;
 import org.netquorum.southbound.rules.TableEntry.Stage;
 
 /**

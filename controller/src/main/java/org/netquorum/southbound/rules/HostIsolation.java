@@ -144,7 +144,8 @@ final class HostIsolation {
       return new DesiredState(convertAddress(rule), desired.meter(), convertAddress(fallback));
     }
     FlowRule installed = entry.getInstalledRule();
-    boolean hasRestrictedKey = installed != null && IsolationRules.isRestrictedKey(installed.getKey());
+    boolean hasRestrictedKey =
+        installed != null && IsolationRules.isRestrictedKey(installed.getKey());
     if (!hasRestrictedKey
         && (record == null
             || !isRestricted(record)
@@ -157,7 +158,9 @@ final class HostIsolation {
     }
     // The other key needs a free entry, which a move or a drop rule must not wait for.
     boolean changesInPlace =
-        rule != null && installed != null && hasSameKey(rule, installed)
+        rule != null
+            && installed != null
+            && hasSameKey(rule, installed)
             && !rule.equals(installed)
             && (rule.isDropRule() || rule.cookie() == installed.cookie());
     FlowKey key = IsolationRules.getRestrictedKey(entry.getMatch());

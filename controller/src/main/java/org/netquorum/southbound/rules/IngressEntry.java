@@ -1,11 +1,10 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.openflow.IsolationRules;
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Leg;
@@ -20,6 +19,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.rules.DesiredState.MeterRate;
 import org.netquorum.southbound.rules.IngressState.Overlaps;
 import org.netquorum.southbound.rules.OverlapGuard.Coverage;
@@ -358,7 +358,8 @@ final class IngressEntry extends RuleEntry {
   /** A new path also waits for the static rules of its ingress. */
   private HopStatus awaitHops(ReservationRecord record, Leg leg) {
     PathVersion path = leg.getCurrentPath();
-    if (path == null || (HopConfirmationTracker.awaitsConfirmation(leg) && !awaitStaticRules(record))) {
+    if (path == null
+        || (HopConfirmationTracker.awaitsConfirmation(leg) && !awaitStaticRules(record))) {
       return HopStatus.PENDING;
     }
     boolean isPathInUse =

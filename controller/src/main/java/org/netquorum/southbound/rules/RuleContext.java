@@ -1,6 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.model.IsolationState;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -8,6 +7,7 @@ import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.GateListener;
 import org.netquorum.model.InstallListener;
+import org.netquorum.model.IsolationState;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.SwitchObserver;

@@ -1,7 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.southbound.openflow.PurgeRules;
-import org.netquorum.southbound.channel.SwitchChannel;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -20,6 +18,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Gate;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.confirmation.FlowCache;
 import org.netquorum.southbound.confirmation.RevalidationTracker;
 import org.netquorum.southbound.confirmation.RuleId;
@@ -31,6 +30,7 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.PurgeRules;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.rules.TableEntry.Stage;
@@ -223,7 +223,9 @@ public final class RuleTable {
     }
   }
 
-  /** Follows the cluster version, the tenants' ports and the bookings. Requires an attached table. */
+  /**
+   * Follows the cluster version, the tenants' ports and the bookings. Requires an attached table.
+   */
   public void checkIsolation() {
     if (getIsolation().updateInputs(ingresses.values(), /* enqueuesEntries= */ true)) {
       updateStaticRules().forEach(this::enqueue);
@@ -277,10 +279,17 @@ public final class RuleTable {
     graphRevision = inventory.getGraphRevision();
     List<FlowRule> rules =
         new ArrayList<>(
-            StaticRules.compute(getPipeline(), inventory, switchIndex, listedRules, unusedLinks, getIsolation().getClusterVersion()));
+            StaticRules.compute(
+                getPipeline(),
+                inventory,
+                switchIndex,
+                listedRules,
+                unusedLinks,
+                getIsolation().getClusterVersion()));
     getIsolation().addStaticRules(rules);
     PurgeEntry purge = getPurgeEntry();
-    if (purge.setEnabled(purge.isNeeded() && getIsolation().permitsRule(purge.hasInstalledRule()))) {
+    if (purge.setEnabled(
+        purge.isNeeded() && getIsolation().permitsRule(purge.hasInstalledRule()))) {
       enqueue(purge);
     }
     PeerGuard peerGuard = getAttachment().peerGuard();
@@ -399,7 +408,8 @@ public final class RuleTable {
         entry.listedPriority =
             !entry.isClaimed()
                 ? EntryPriority.STATIC
-                : entry.hasInstalledRule() && (entry instanceof HopEntry || entry instanceof IngressEntry)
+                : entry.hasInstalledRule()
+                        && (entry instanceof HopEntry || entry instanceof IngressEntry)
                     ? EntryPriority.NEW
                     : entry.getPriority());
     reconciler.start(entries);

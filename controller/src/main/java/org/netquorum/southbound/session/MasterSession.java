@@ -413,9 +413,7 @@ final class MasterSession {
               context.scheduler(),
               sentinels,
               new TimedFlowCache(context.scheduler(), this::getFlowCacheLag));
-      owned
-          .getRules()
-          .attach(reconciler, connectionId, actual, channel, flowCache, sentinels);
+      owned.getRules().attach(reconciler, connectionId, actual, channel, flowCache, sentinels);
       owned.getRules().runAfterDeletions(bindToState(this::onOrphanRulesDeleted));
       monitor.setFlowCache(flowCache);
       prepareProbes();
