@@ -360,8 +360,7 @@ public final class FileLogStorage implements LogStorage, AutoCloseable {
     }
     List<Path> unusedFiles = new ArrayList<>(directory.listDataFiles());
     for (Segment segment : state.segments()) {
-      // After a process crash, the last batch may exist only in the page cache.
-      DataDirectory.syncPath(segment.getFile());
+      segment.syncScannedBatches();
       unusedFiles.remove(segment.getFile());
     }
     var newWriter =

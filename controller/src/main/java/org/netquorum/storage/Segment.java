@@ -4,11 +4,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.log.LogEntry;
 import org.netquorum.storage.wire.SegmentRecord;
 
@@ -20,6 +23,9 @@ final class Segment {
   private final IntArrayList batchOffsets = new IntArrayList();
   private long nextIndex;
   private int sizeBytes;
+
+  /** The last batch that {@link #scan} found in the last segment, until it is rewritten. */
+  private @Nullable ByteBuffer unsyncedBatch;
 
   Segment(Path file, SegmentRecord record) {
     this.file = file;
@@ -77,8 +83,25 @@ final class Segment {
         throw createCorruption(sizeBytes, nextIndex);
       }
       batch.entries().stream().filter(entry -> entry.index() < endIndex).forEach(consumer);
+      if (endIndex == Long.MAX_VALUE) {
+        unsyncedBatch = bytes.slice(sizeBytes, batch.totalBytes());
+      }
       addBatch(batch.entries().size(), batch.totalBytes());
     }
+  }
+
+  /**
+   * Makes the scanned batches durable. The last one may exist only in the page cache. If its fsync
+   * failed, its pages count as clean there, so a further fsync alone would write nothing.
+   */
+  void syncScannedBatches() throws IOException {
+    if (unsyncedBatch != null) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        DataDirectory.writeFully(channel, unsyncedBatch, sizeBytes - unsyncedBatch.remaining());
+      }
+      unsyncedBatch = null;
+    }
+    DataDirectory.syncPath(file);
   }
 
   /** Returns the entries of the batch that holds {@code index}. */
