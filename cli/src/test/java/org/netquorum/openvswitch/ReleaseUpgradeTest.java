@@ -120,9 +120,9 @@ class ReleaseUpgradeTest {
     String oldLauncher = launcher;
     loadTopology();
     reservePath(
-        "ethernet --payload ethernet --protection standby --source s1 --destination s4 --in-port 10 --vlan 8 --egress-port 11 --egress-vlan 8",
+        "ethernet --payload ethernet --protection standby --source s1 --destination s4 --in-port 10 --vlan 8 --egress-port 10 --egress-vlan 8",
         1);
-    startStream("h1", createFrame(VLAN_8), "h3");
+    startStream("h1", createFrame(VLAN_8), "h2");
     startReservedTraffic();
     waitForFrames(2);
 
