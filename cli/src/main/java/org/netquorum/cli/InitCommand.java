@@ -3,7 +3,6 @@ package org.netquorum.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -12,10 +11,12 @@ import org.netquorum.backup.Backup;
 import org.netquorum.backup.InitialState;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.JsonFiles;
+import org.netquorum.config.SharedSettings;
 import org.netquorum.init.ClusterDescription;
 import org.netquorum.init.ClusterInitializer;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterIds;
+import org.netquorum.model.VersionRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -101,7 +102,16 @@ final class InitCommand implements Callable<Integer> {
           Objects.requireNonNullElse(firstMeterId, MeterIds.DEFAULT_FIRST_ID));
     }
     Backup backup = Backup.read(backupFile);
-    return InitialState.restoreBackup(
-        backup, Objects.requireNonNullElse(firstMeterId, backup.firstMeterId()), Instant.now());
+    InitialState state =
+        InitialState.restoreBackup(
+            backup, Objects.requireNonNullElse(firstMeterId, backup.firstMeterId()));
+    if (backup.clusterVersion() < VersionRange.SECOND_VERSION
+        && state.getSettings().equals(SharedSettings.DEFAULT)) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              "The backup has no settings. If the old config.json changed handoff_table, flow_cache_lag_ms or the meter bursts, copy those values into each new one.");
+    }
+    return state;
   }
 }

@@ -48,7 +48,18 @@ class BackupTest extends ClusterUnderLoad {
                 listed.values().stream()
                     .noneMatch(each -> each.getState() == ReservationState.COMMITTED));
     assertFalse(acknowledgedIds.isEmpty());
-    acknowledgedIds.forEach(id -> assertEquals(before.get(id), restored.get(id)));
+    long lastLostRevision =
+        before.values().stream().mapToLong(Reservation::getRevision).max().orElseThrow();
+    for (String id : acknowledgedIds) {
+      Reservation actual = restored.get(id);
+      assertTrue(actual.getRevision() > lastLostRevision, actual::toString);
+      assertEquals(
+          before.get(id).toBuilder()
+              .setRevision(actual.getRevision())
+              .setChangedAt(actual.getChangedAt())
+              .build(),
+          actual);
+    }
     TestCluster.listOwners(cluster.client)
         .forEach((id, owner) ->
             assertTrue(owner.getEpoch() > oldOwners.get(id).getEpoch(), owner::toString));

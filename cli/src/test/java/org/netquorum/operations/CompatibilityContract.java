@@ -56,6 +56,9 @@ abstract class CompatibilityContract {
   /** By id: the revision at which a {@code DOWN} reservation of the release got its reason. */
   private final Map<String, JsonNode> migratedRevisions = new TreeMap<>();
 
+  /** By id: the first revision that the restored cluster returned. */
+  private final Map<String, JsonNode> restoredRevisions = new TreeMap<>();
+
   CompatibilityContract(String version) {
     this.version = version;
   }
@@ -146,6 +149,7 @@ abstract class CompatibilityContract {
     cluster.startControllers(List.of("c1"));
     cluster.waitUntilReady(List.of("c1"), token);
     waitUntilDownReasonsAreSet();
+    restoredRevisions.clear();
     assertRestoredContentsMatch();
     assertLoadIsKept("c1", "load-before-backup.json");
     sendRetries();
@@ -216,10 +220,18 @@ abstract class CompatibilityContract {
     return contents;
   }
 
-  /** No switch has confirmed the restored paths yet. */
+  /** A restore raises each revision, and no switch has confirmed the restored paths yet. */
   private void assertRestoredContentsMatch() throws Exception {
     JsonNode contents = readMigratedContents();
+    long recordedIndex = readFixture("status.json").get("applied_index").asLong();
+    for (JsonNode reservation : getReply("c1", "reservations").findParents("state")) {
+      restoredRevisions.putIfAbsent(reservation.get("id").asText(), reservation.get("revision"));
+    }
     for (JsonNode reservation : contents.findParents("state")) {
+      String id = reservation.get("id").asText();
+      JsonNode revision = restoredRevisions.get(id);
+      assertTrue(revision.asLong() > recordedIndex, id + ": " + revision);
+      ((ObjectNode) reservation).set("revision", revision);
       if (reservation.get("state").asText().equals("INSTALLED")) {
         ((ObjectNode) reservation).put("state", "COMMITTED");
       }

@@ -14,7 +14,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,7 +162,7 @@ class RollingUpgradeTest extends ClusterUnderLoad {
         cluster.directory,
         List.of(member),
         /* secure= */ false,
-        InitialState.restoreBackup(backup, backup.firstMeterId(), Instant.now()));
+        InitialState.restoreBackup(backup, backup.firstMeterId()));
   }
 
   private Path exportBackup() throws IOException {

@@ -2,13 +2,14 @@ package org.netquorum.backup;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.SharedSettings;
 import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
-import org.netquorum.model.IdentifierLowerBounds;
+import org.netquorum.consensus.log.LogStorage;
+import org.netquorum.model.Member;
 import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -21,11 +22,18 @@ public final class InitialState {
   private final String logSecret = UUID.randomUUID().toString();
   private final int clusterVersion;
   private final long index;
+  private final SharedSettings settings;
   private final List<Snapshot> states;
 
-  private InitialState(int clusterVersion, long index, Snapshot reservations, Snapshot owners) {
+  private InitialState(
+      int clusterVersion,
+      long index,
+      SharedSettings settings,
+      Snapshot reservations,
+      Snapshot owners) {
     this.clusterVersion = clusterVersion;
     this.index = index;
+    this.settings = settings;
     states = List.of(reservations, owners);
   }
 
@@ -36,25 +44,29 @@ public final class InitialState {
     new ReservationStateMachine(1).captureSnapshot().writeTo(reservations);
     return new InitialState(
         VersionRange.SUPPORTED.max(),
-        1,
+        ClusterBootstrap.NEW_CLUSTER_INDEX,
+        SharedSettings.DEFAULT,
         reservations::writeTo,
         OwnershipStateMachine.createEmptySnapshot(0, firstMeterId));
   }
 
-  /** Returns the state of {@code backup}, with identifiers above those of all earlier clusters. */
-  public static InitialState restoreBackup(Backup backup, int firstMeterId, Instant now)
-      throws IOException {
-    long nowMicros = now.toEpochMilli() * 1000;
-    ByteString.Output reservations = ByteString.newOutput();
-    backup.reservations().writeTo(reservations);
+  /** Returns the state of {@code backup}. The first leader raises its identifiers. */
+  public static InitialState restoreBackup(Backup backup, int firstMeterId) throws IOException {
+    ByteString.Output output = ByteString.newOutput();
+    backup.reservations().writeTo(output);
+    ByteString reservations = output.toByteString();
+    long index = Math.max(backup.index(), ClusterBootstrap.NEW_CLUSTER_INDEX + 1);
     return new InitialState(
         Math.max(backup.clusterVersion(), VersionRange.SUPPORTED.max()),
-        IdentifierLowerBounds.computeIndexLowerBound(backup.index(), nowMicros),
-        RestoredSnapshots.convertSnapshot(reservations.toByteString(), nowMicros)::writeTo,
+        index,
+        BackupSettings.decodeSettings(reservations),
+        RestoredSnapshots.convertSnapshot(reservations, index)::writeTo,
         OwnershipStateMachine.createEmptySnapshot(
-            IdentifierLowerBounds.computeEpochLowerBound(backup.maxEpoch(), nowMicros),
-            firstMeterId,
-            backup.lowestMeterId()));
+            backup.maxEpoch(), firstMeterId, backup.lowestMeterId()));
+  }
+
+  public SharedSettings getSettings() {
+    return settings;
   }
 
   public void writeDataDirectory(ControllerConfig config) throws IOException {
@@ -62,8 +74,11 @@ public final class InitialState {
         config.dataDirectory(),
         config.clusterId(),
         config.id(),
-        (storage, onDurable) ->
-            ClusterBootstrap.storeFirstSnapshot(
-                storage, config.members(), logSecret, clusterVersion, index, states, onDurable));
+        (storage, onDurable) -> storeSnapshot(storage, config.members(), onDurable));
+  }
+
+  public void storeSnapshot(LogStorage storage, List<Member> members, Runnable onDurable) {
+    ClusterBootstrap.storeFirstSnapshot(
+        storage, members, logSecret, clusterVersion, index, states, onDurable);
   }
 }

@@ -21,7 +21,7 @@ import org.netquorum.quorum.QuorumRules;
  * @param commitNoticesOnly only the leader counts acknowledgements. That saves the messages between
  *     relays, but adds a trip through the leader to each commit; use it where regions have no delay
  *     between them (journal/replication-path.md).
- * @param wallClock orders the recoveries from accepted disks
+ * @param wallClock orders the recoveries from breaks in the history
  * @param revokedIds the controllers that are never admitted or believed, whatever the log says.
  *     Another thread may add to the set.
  */

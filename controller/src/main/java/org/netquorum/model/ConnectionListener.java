@@ -8,4 +8,7 @@ public interface ConnectionListener {
   void onSwitchConnected(int switchIndex);
 
   void onSwitchDisconnected(int switchIndex);
+
+  /** The switch has refused this controller as its master, since it holds {@code generation}. */
+  default void onStaleGeneration(int switchIndex, long generation) {}
 }

@@ -23,7 +23,7 @@ final class AssignmentRound {
   private static final int MAX_KEY_COUNT = 64;
 
   /** A replaced switch keeps changing owners, and must not reach the epochs of its replacement. */
-  private static final long REPLACEMENT_EPOCH_MARGIN = 1 << 20;
+  static final long REPLACEMENT_EPOCH_MARGIN = 1 << 20;
 
   private final Inventory inventory;
   private final OwnerBackoffs backoffs;

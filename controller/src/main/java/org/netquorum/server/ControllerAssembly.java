@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.MoveForeignRulesResponse;
 import org.netquorum.config.ControllerConfig;
+import org.netquorum.config.SharedSettings;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.migration.MigratingStateMachine;
@@ -326,7 +327,7 @@ public final class ControllerAssembly {
             reservationState::getWatchPositionOffset,
             network.openChannel(stateThread, FENCE_TOPIC),
             health);
-    services = createServices(config.clusterId());
+    services = createServices(config.clusterId(), SharedSettings.from(config));
 
     log.addListener(
         new ReplicatedLog.Listener() {
@@ -369,7 +370,7 @@ public final class ControllerAssembly {
     }
   }
 
-  private List<BindableService> createServices(String clusterId) {
+  private List<BindableService> createServices(String clusterId, SharedSettings settings) {
     ReservationEncoder encoder =
         new ReservationEncoder(
             reservationState::getBookings,
@@ -420,7 +421,12 @@ public final class ControllerAssembly {
             status,
             lifecycle,
             new BackupExporter(
-                stateThread, log, reservations.getReader(), reservationState, ownershipState)));
+                stateThread,
+                log,
+                reservations.getReader(),
+                reservationState,
+                ownershipState,
+                settings)));
   }
 
   private void requestPortStatistics(int switchIndex) {

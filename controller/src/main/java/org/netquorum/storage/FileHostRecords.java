@@ -63,6 +63,8 @@ public final class FileHostRecords implements HostRecords {
 
   private final RuntimeRecordFile runtimeFile;
   private final Path membershipFile;
+  private final Path restoredMarkFile;
+  private final boolean hasRestoredMark;
   private final String clusterId;
   private final Executor consensusThread;
   private final RuntimeRecord runtimeRecord;
@@ -88,6 +90,9 @@ public final class FileHostRecords implements HostRecords {
     }
     this.runtimeFile = runtimeFile;
     this.membershipFile = membershipFile;
+    // Release 0.4.0 would refuse a membership record with another key.
+    restoredMarkFile = membershipFile.resolveSibling(membershipFile.getFileName() + ".restored");
+    hasRestoredMark = Files.exists(restoredMarkFile);
     this.clusterId = clusterId;
     this.consensusThread = consensusThread;
     runtimeRecord = runtimeFile.readRecord();
@@ -127,6 +132,22 @@ public final class FileHostRecords implements HostRecords {
     writerThread.submit(() -> {
       writeMembershipFile(membershipFile, clusterId, newMembership);
       consensusThread.execute(onDurable);
+    });
+  }
+
+  @Override
+  public boolean hasRestoredMark() {
+    return hasRestoredMark;
+  }
+
+  @Override
+  public void writeRestoredMark(boolean isMarked) {
+    writerThread.submit(() -> {
+      if (isMarked) {
+        OutputFiles.write(restoredMarkFile, _ -> {});
+      } else {
+        Files.deleteIfExists(restoredMarkFile);
+      }
     });
   }
 

@@ -58,7 +58,8 @@ class IdentifierReuseTest {
       assertFalse(cluster.getState().getRecord(0).isConfirmed());
       reportLostLabels();
       assertReserveGetsNewLabels();
-      assertEquals(revision, cluster.getState().getRecord(0).confirmedRevision());
+      assertTrue(cluster.getState().getRecord(0).isConfirmed());
+      assertTrue(cluster.getState().getRecord(0).confirmedRevision() > revision);
     }
   }
 
@@ -73,10 +74,23 @@ class IdentifierReuseTest {
     assertFalse(recovered.isConfirmed());
     assertTrue(recovered.confirmedRevision() < recovered.getCurrentPath().revision());
     assertTrue(recovered.revision() > confirmed.revision());
-    assertTrue(recovered.matchesRevision(confirmed.revision()));
+    assertFalse(recovered.matchesRevision(confirmed.revision()));
     cluster.confirmsIngress = true;
     cluster.advanceMillis(100);
     assertTrue(cluster.getState().getRecord(0).isConfirmed());
+  }
+
+  @Test
+  void acceptedDisksAtVersion4KeepTheRulesOfRelease040() throws IOException {
+    cluster.useFirstVersion();
+    assertReserveGetsNewLabels();
+    ReservationRecord confirmed = cluster.getState().getRecord(0);
+    long eventNumber = cluster.getState().getState().getEvents().captureEvents().getLastNumber();
+    acceptDisks();
+
+    assertTrue(cluster.getState().getRecord(0).matchesRevision(confirmed.revision()));
+    assertEquals(
+        eventNumber, cluster.getState().getState().getEvents().captureEvents().getLastNumber());
   }
 
   @Test
@@ -183,15 +197,19 @@ class IdentifierReuseTest {
   }
 
   private void acceptDisks() {
+    recoverAt(RECOVERY_TIME_MICROS);
+  }
+
+  private void recoverAt(long timeMicros) {
     long logIndex = cluster.getState().getLastIndex();
     cluster.leader.endLeadership();
-    cluster.replicas.forEach(
-        replica -> replica.state.skipLostIdentifiers(logIndex, RECOVERY_TIME_MICROS));
+    cluster.replicas.forEach(replica -> replica.state.skipLostIdentifiers(logIndex, timeMicros));
     cluster.leader.startLeadership();
   }
 
   private void restoreBackup(ByteString backup, long seed) throws IOException {
-    loadSnapshot(RestoredSnapshots.convertSnapshot(backup, seed));
+    loadSnapshot(RestoredSnapshots.convertSnapshot(backup, 1));
+    recoverAt(RECOVERY_TIME_MICROS + seed);
   }
 
   private void loadSnapshot(ByteString snapshot) throws IOException {

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.netquorum.backup.InitialState;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusOptions;
@@ -61,6 +62,7 @@ public final class ControllerHost {
   private DiskState disk = new DiskState();
   private long diskDelayNanos = DISK_DELAY_NANOS;
   private Function<Scheduler, TokenStore> tokenStoreFactory = _ -> null;
+  private Instant recoveryTime = Instant.EPOCH;
   private Boot boot;
 
   ControllerHost(SimulatedDeployment deployment, int id) {
@@ -194,6 +196,27 @@ public final class ControllerHost {
     diskDelayNanos = DISK_DELAY_NANOS;
   }
 
+  /** Sets the Unix time that this host logs if it leads after a break in the history. */
+  void setRecoveryTime(Instant time) {
+    recoveryTime = time;
+  }
+
+  /** Deletes the membership record of a stopped host. */
+  void deleteMembershipRecord() {
+    records.restoreMembership(CommittedMembership.getDefaultInstance());
+  }
+
+  /** Erases the host, and installs the directory of {@code netquorum init --restore}. */
+  void installState(InitialState state, List<Member> founders) {
+    cutPower();
+    wipeDisk();
+    deleteMembershipRecord();
+    Boot initializer = new Boot();
+    state.storeSnapshot(
+        initializer.openLogStorage(initializer.apiThread), founders, initializer.process::kill);
+    waitUntilInitialized(initializer);
+  }
+
   /** Does what {@code netquorum init} does, which takes simulated time. */
   void initializeDisk(List<Member> founders) {
     Boot initializer = new Boot();
@@ -207,6 +230,10 @@ public final class ControllerHost {
             new ReservationStateMachine(id).captureSnapshot(),
             OwnershipStateMachine.createEmptySnapshot(0, MeterIds.DEFAULT_FIRST_ID)),
         initializer.process::kill);
+    waitUntilInitialized(initializer);
+  }
+
+  private void waitUntilInitialized(Boot initializer) {
     deployment.runUntil(
         BOOTSTRAP_TIMEOUT_MILLIS,
         "the first snapshot is durable",
@@ -363,7 +390,9 @@ public final class ControllerHost {
 
     @Override
     public ConsensusOptions getConsensusOptions() {
-      return ConsensusOptions.create(id, configuredMembers, null).withLimits(settings.limits());
+      return ConsensusOptions.create(id, configuredMembers, null)
+          .withWallClock(() -> recoveryTime)
+          .withLimits(settings.limits());
     }
   }
 }

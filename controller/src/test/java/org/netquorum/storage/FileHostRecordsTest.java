@@ -193,6 +193,17 @@ class FileHostRecordsTest {
     assertThrows(IllegalStateException.class, callbacks.poll(60, TimeUnit.SECONDS)::run);
   }
 
+  @Test
+  void restoredMarkIsDurableBeforeTheNextMembershipRecord() throws Exception {
+    for (boolean isMarked : new boolean[] {true, false}) {
+      FileHostRecords records = openRecords("a", "membership.json");
+      records.writeRestoredMark(isMarked);
+      records.writeMembership(MEMBERSHIP, () -> {});
+      callbacks.poll(60, TimeUnit.SECONDS).run();
+      assertEquals(isMarked, openRecords("a", "membership.json").hasRestoredMark());
+    }
+  }
+
   private FileHostRecords openRecords(String clusterId, String membershipPath) throws IOException {
     try (var file = RuntimeRecordFile.open(directory, clusterId, 1)) {
       return new FileHostRecords(

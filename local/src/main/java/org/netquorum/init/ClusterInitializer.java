@@ -20,11 +20,9 @@ import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.InvalidFileException;
 import org.netquorum.config.RevocationFile;
+import org.netquorum.config.SharedSettings;
 import org.netquorum.inventory.RegionNames;
-import org.netquorum.model.FlowCacheLag;
-import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
-import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
 import org.netquorum.security.PrivateFiles;
 import org.netquorum.token.FileTokenStore;
@@ -61,7 +59,15 @@ public final class ClusterInitializer {
       List<Path> configFiles = new ArrayList<>();
       for (Member member : members) {
         configFiles.add(
-            createController(directory, clusterId, members, member, secure, state, null));
+            createController(
+                directory,
+                clusterId,
+                members,
+                member,
+                secure,
+                state,
+                state.getSettings(),
+                Set.of()));
       }
       return configFiles;
     } catch (GeneralSecurityException e) {
@@ -107,7 +113,8 @@ public final class ClusterInitializer {
                 member,
                 newest.credentials() != null,
                 null,
-                newest));
+                SharedSettings.from(newest),
+                newest.revokedIds()));
       }
     } catch (IOException | GeneralSecurityException e) {
       // The directories did not exist before, and would block a retry.
@@ -179,10 +186,7 @@ public final class ClusterInitializer {
     return directory.resolve(Member.formatId(id)).resolve(CONFIG_FILE);
   }
 
-  /**
-   * A controller that joins later has no {@code state}, and inherits from {@code template} the
-   * settings that do not depend on the member count.
-   */
+  /** A controller that joins later has no {@code state}. */
   private static Path createController(
       Path directory,
       String clusterId,
@@ -190,7 +194,8 @@ public final class ClusterInitializer {
       Member member,
       boolean secure,
       @Nullable InitialState state,
-      @Nullable ControllerConfig template)
+      SharedSettings settings,
+      Set<Integer> revokedIds)
       throws IOException, GeneralSecurityException {
     Path output = PrivateFiles.createDirectory(directory.resolve(Member.formatId(member.id())));
     ControllerConfig config =
@@ -203,13 +208,11 @@ public final class ClusterInitializer {
             selectBindAddress(member.host()),
             secure ? ClusterCredentials.createForController(directory, member, output) : null,
             null,
-            template == null
-                ? ConfigFile.DEFAULT_WRITE_BUDGET_MILLIS
-                : template.writeBudgetMillis(),
-            template == null ? MeterBurst.DEFAULT : template.meterBurst(),
-            template == null ? FlowCacheLag.DEFAULT : template.flowCacheLag(),
-            template == null ? HandoffTable.DEFAULT : template.handoffTable(),
-            template == null ? Set.of() : template.revokedIds());
+            settings.writeBudgetMillis(),
+            settings.meterBurst(),
+            settings.flowCacheLag(),
+            settings.handoffTable(),
+            revokedIds);
     if (state == null) {
       PrivateFiles.createDirectory(config.dataDirectory());
     } else {

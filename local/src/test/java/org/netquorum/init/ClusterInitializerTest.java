@@ -25,14 +25,21 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.netquorum.backup.Backup;
+import org.netquorum.backup.BackupSettings;
+import org.netquorum.backup.InitialState;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.config.ControllerConfig.Credentials;
 import org.netquorum.config.InvalidFileException;
+import org.netquorum.config.SharedSettings;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
+import org.netquorum.model.VersionRange;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.RestoredSnapshots;
 import org.netquorum.security.Role;
 import org.netquorum.security.TlsContexts;
 import org.netquorum.security.TokenFile;
@@ -176,6 +183,27 @@ class ClusterInitializerTest {
     for (Path file : ClusterInitializer.listConfigFiles(directory)) {
       assertEquals(count, ConfigFile.read(file).revokedIds().size());
       assertEquals(count, Files.readAllLines(file.resolveSibling("revoked-switches.txt")).size());
+    }
+  }
+
+  @Test
+  void restoredControllersHaveTheSettingsOfTheBackup() throws IOException {
+    var settings =
+        new SharedSettings(250, new MeterBurst(20, 900), FlowCacheLag.NONE, new HandoffTable(200));
+    Path file = directory.resolve("backup");
+    new Backup(
+            VersionRange.FIRST_VERSION,
+            1,
+            0,
+            101,
+            101,
+            RestoredSnapshots.captureBackup(
+                new ReservationStateMachine(1).getState(), BackupSettings.encodeSettings(settings)))
+        .writeTo(Files.newOutputStream(file));
+
+    InitialState state = InitialState.restoreBackup(Backup.read(file), 101);
+    for (Path configFile : ClusterInitializer.initialize(directory, MEMBERS, false, state)) {
+      assertEquals(settings, SharedSettings.from(ConfigFile.read(configFile)));
     }
   }
 

@@ -51,8 +51,8 @@ final class CandidateRole implements Role {
   private static final long STAGGER_NANOS = 5 * Timing.MILLISECOND;
   private static final int MAX_BACKOFF_FACTOR = 8;
 
-  /** Puts a term that rests on accepted disks above any that an absent controller remembers. */
-  private static final int ACCEPTED_DISKS_TERM_STEP = 1000;
+  /** Puts the term after a break in the history above any that an absent controller remembers. */
+  private static final int RECOVERY_TERM_STEP = 1000;
 
   /** One request to all voters, and the grants so far. */
   private record Ballot(long nonce, int toleratedRollbacks, Map<Integer, ReplicaStatus> grants) {}
@@ -159,7 +159,7 @@ final class CandidateRole implements Role {
     electionCount = Math.min(electionCount + 1, MAX_BACKOFF_FACTOR);
     postpone(RETRY_NANOS);
     LocalLog log = replica.log();
-    int termStep = toleratedRollbacks == QuorumRules.TRUST_ALL_DISKS ? ACCEPTED_DISKS_TERM_STEP : 1;
+    int termStep = isRecovery(ballot) ? RECOVERY_TERM_STEP : 1;
     log.saveVote(
         new Vote(
             log.getCurrentTerm() + termStep,
@@ -356,8 +356,14 @@ final class CandidateRole implements Role {
   private void countVote(Ballot ballot, int voterId, ReplicaStatus status) {
     ballot.grants().put(voterId, status);
     if (hasQuorum(ballot, preVotes)) {
-      transitions.becomeLeader(ballot.toleratedRollbacks());
+      transitions.becomeLeader(ballot.toleratedRollbacks(), isRecovery(ballot));
     }
+  }
+
+  /** Returns whether the election with {@code ballot} follows a break in the history. */
+  private boolean isRecovery(Ballot ballot) {
+    return ballot.toleratedRollbacks() == QuorumRules.TRUST_ALL_DISKS
+        || RecoveryState.followsRestore(preVotes.values());
   }
 
   /** A leader's own vote must be durable, even if the others suffice. */

@@ -99,6 +99,7 @@ final class ConsensusCore {
         recovery,
         () -> {
           restored = true;
+          replica.recoveryState().detectRestoredLog(replica.log().getLastPosition());
           replica
               .lowerBound()
               .recreateIfMissing(

@@ -113,10 +113,11 @@ public final class LeaderRole implements Role {
     batchPacer = new Pacer(replica.scheduler(), replica::getBatchIntervalNanos, this::sendBatch);
   }
 
-  void start() {
+  /** {@code isRecovery} tells that the log may lack entries that took effect. */
+  void start(boolean isRecovery) {
     EntryPayload.Builder firstEntry =
         EntryPayload.newBuilder().setTermId(replica.random().nextLong());
-    if (toleratedRollbacks == QuorumRules.TRUST_ALL_DISKS) {
+    if (isRecovery) {
       firstEntry.setRecoveryTimeMicros(replica.options().wallClock().millis() * 1000);
     }
     appendEntry(firstEntry);

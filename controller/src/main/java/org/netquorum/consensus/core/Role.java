@@ -55,7 +55,7 @@ public sealed interface Role permits CandidateRole, FollowerRole, LeaderRole {
     /** Becomes a candidate that first waits at least {@code delayNanos}. */
     CandidateRole becomeCandidate(long delayNanos);
 
-    void becomeLeader(int toleratedRollbacks);
+    void becomeLeader(int toleratedRollbacks, boolean isRecovery);
 
     /** Directs proposals to the next term's leader {@code successorId}; 0 cancels that. */
     void expectSuccessor(int successorId);

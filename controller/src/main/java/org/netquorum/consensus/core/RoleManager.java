@@ -119,11 +119,11 @@ public final class RoleManager implements Role.Transitions {
   }
 
   @Override
-  public void becomeLeader(int toleratedRollbacks) {
+  public void becomeLeader(int toleratedRollbacks, boolean isRecovery) {
     boolean isSuccessor = router.getTargetId() == replica.getLocalId();
     LeaderRole leader = new LeaderRole(replica, this, snapshots, toleratedRollbacks, isSuccessor);
     setRole(leader);
-    leader.start();
+    leader.start(isRecovery);
   }
 
   @Override

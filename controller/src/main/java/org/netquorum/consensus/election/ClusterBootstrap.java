@@ -3,6 +3,7 @@ package org.netquorum.consensus.election;
 import java.util.List;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.configuration.Configuration;
+import org.netquorum.consensus.log.LogPositions;
 import org.netquorum.consensus.log.LogStorage;
 import org.netquorum.consensus.log.Vote;
 import org.netquorum.consensus.snapshot.SnapshotCodec;
@@ -11,6 +12,9 @@ import org.netquorum.model.Member;
 
 /** Creates the first state of a cluster. Only an explicit {@code init} may use it. */
 public final class ClusterBootstrap {
+  /** The index of the first snapshot, unless that is a restored backup, which has a higher one. */
+  public static final long NEW_CLUSTER_INDEX = LogPositions.NEW_CLUSTER.getIndex();
+
   private ClusterBootstrap() {}
 
   /**
@@ -40,10 +44,10 @@ public final class ClusterBootstrap {
                     .setClusterVersion(clusterVersion))
             .build();
     storage.saveClusterVersion(clusterVersion);
-    storage.saveVote(new Vote(1, 0, 0));
+    storage.saveVote(new Vote(LogPositions.NEW_CLUSTER.getTerm(), 0, 0));
     storage.writeSnapshot(
         index,
-        1,
+        LogPositions.NEW_CLUSTER.getTerm(),
         output -> SnapshotCodec.write(header, states, output),
         _ -> {
           storage.resetTo(index + 1);

@@ -19,4 +19,13 @@ public interface HostRecords {
 
   /** Replaces the record without blocking, then runs {@code onDurable} on the consensus thread. */
   void writeMembership(CommittedMembership membership, Runnable onDurable);
+
+  /** Returns the last value of {@link #writeRestoredMark} before this start, or false. */
+  boolean hasRestoredMark();
+
+  /**
+   * Stores whether the log was found without a membership record and has not been confirmed since.
+   * It does not block, and is durable before any later {@link #writeMembership}.
+   */
+  void writeRestoredMark(boolean isMarked);
 }

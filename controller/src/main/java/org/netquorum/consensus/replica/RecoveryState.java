@@ -1,5 +1,6 @@
 package org.netquorum.consensus.replica;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -108,6 +109,46 @@ public final class RecoveryState implements EntryObserver {
   }
 
   /**
+   * Notes if the recovered log ends at {@code lastEntry} because an operator has put it there. A
+   * return to old data directories deletes the membership record, which every release that gives
+   * terms an id has written. This must precede the creation of a new record.
+   */
+  public void detectRestoredLog(LogPosition lastEntry) {
+    boolean lacksRecord =
+        lastEntry.getTermId() != 0 && records.getMembership().getMembersCount() == 0;
+    if (lacksRecord) {
+      records.writeRestoredMark(true);
+    }
+    status =
+        status.toBuilder()
+            .setRestored(
+                lacksRecord
+                    || records.hasRestoredMark()
+                    || LogPositions.isRestoredBackup(lastEntry))
+            .build();
+  }
+
+  /**
+   * Returns whether a leader that {@code voters} elect may lack entries that took effect. A
+   * confirmed voter has lost none, or holds the entry that already records their loss.
+   */
+  public static boolean followsRestore(Collection<ReplicaStatus> voters) {
+    return voters.stream().anyMatch(ReplicaStatus::getRestored)
+        && voters.stream().noneMatch(ReplicaStatus::getConfirmed);
+  }
+
+  private ReplicaStatus createConfirmedStatus(LogPosition confirmation) {
+    if (status.getRestored()) {
+      records.writeRestoredMark(false);
+    }
+    return ReplicaStatus.newBuilder()
+        .setIncarnation(getIncarnation())
+        .setConfirmed(true)
+        .setConfirmation(confirmation)
+        .build();
+  }
+
+  /**
    * Compares the recovered {@code log} with the runtime record, and takes the record over. Returns
    * the last entry that the predecessor knew to be committed.
    */
@@ -125,7 +166,7 @@ public final class RecoveryState implements EntryObserver {
       resumed.setDamaged(true);
     } else if (previous.getStatus().getConfirmed()
         && !incarnations.isReplaced(localId, previous.getStatus())) {
-      resumed.setConfirmed(true).setConfirmation(previous.getStatus().getConfirmation());
+      resumed = createConfirmedStatus(previous.getStatus().getConfirmation()).toBuilder();
       confirming = true;
     }
     status = resumed.build();
@@ -171,12 +212,7 @@ public final class RecoveryState implements EntryObserver {
     LogPosition position = replaced ? entryPosition : commitPosition;
     Runnable confirm =
         () -> {
-          status =
-              status.toBuilder()
-                  .setConfirmed(true)
-                  .setDamaged(false)
-                  .setConfirmation(position)
-                  .build();
+          status = createConfirmedStatus(position);
           writeRecord();
           onConfirmed.run();
         };

@@ -12,6 +12,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.IdentifierLowerBounds;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.wire.StoredEvents;
@@ -91,6 +92,11 @@ public final class EventHistory {
     writer.causeLink = causeLink;
     writer.controllerId = controllerId;
     writer.tokenId = tokenId;
+  }
+
+  /** Continues above the numbers that lost log entries may have used before {@code timeMicros}. */
+  public void skipLostNumbers(long timeMicros) {
+    writer.lastNumber = IdentifierLowerBounds.computeIndexLowerBound(writer.lastNumber, timeMicros);
   }
 
   /** Records a change of a record if the current decision has revised it. */

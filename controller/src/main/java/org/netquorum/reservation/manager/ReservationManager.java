@@ -200,7 +200,11 @@ public final class ReservationManager {
     LinkStateTable gatedLinkStates =
         GatedLinkStates.forExistingPaths(routing.linkStates(), state::getGates);
     PathHealth pathHealth =
-        new PathHealth(state::getBookings, gatedLinkStates, routing.switchStates());
+        new PathHealth(
+            state::getBookings,
+            gatedLinkStates,
+            routing.switchStates(),
+            () -> state.getState().getRecoverySequence());
     restorer =
         new Restorer(
             log,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
@@ -31,6 +32,7 @@ public final class PathHealth {
   private final LinkStateTable linkStates;
   private final SwitchStateTable switchStates;
   private final AvoidedSwitches avoidedSwitches;
+  private final LongSupplier recoverySequence;
 
   /**
    * The earlier paths that lack a rule on a switch of this controller, by the time of the report.
@@ -40,10 +42,14 @@ public final class PathHealth {
   private record PathId(int slot, long pathRevision) {}
 
   public PathHealth(
-      Supplier<LinkBookings> bookings, LinkStateTable linkStates, SwitchStateTable switchStates) {
+      Supplier<LinkBookings> bookings,
+      LinkStateTable linkStates,
+      SwitchStateTable switchStates,
+      LongSupplier recoverySequence) {
     this.bookings = bookings;
     this.linkStates = linkStates;
     this.switchStates = switchStates;
+    this.recoverySequence = recoverySequence;
     avoidedSwitches = new AvoidedSwitches(switchStates);
   }
 
@@ -74,7 +80,7 @@ public final class PathHealth {
       return replacement;
     }
     if (!isConfirmed) {
-      int blockedLink = findLink(path, link -> preventsInstallation(record, link));
+      int blockedLink = findLink(path, link -> preventsInstallation(record, path, link));
       if (blockedLink != RestorationAction.NO_LINK) {
         return new RestorationAction(Kind.MOVE, DecisionCause.SWITCH_FAULT, blockedLink);
       }
@@ -123,7 +129,7 @@ public final class PathHealth {
             : findLink(
                 standby,
                 hop ->
-                    preventsInstallation(record, hop)
+                    preventsInstallation(record, standby, hop)
                         || bookings.get().isOverbooked(getInventory().getTarget(hop)));
     return link == RestorationAction.NO_LINK
         ? RestorationAction.NONE
@@ -241,10 +247,16 @@ public final class PathHealth {
         : linkStates.getState(link) == LinkState.DOWN;
   }
 
-  /** Exempts the destination, which no path can avoid. */
-  private boolean preventsInstallation(ReservationRecord record, int link) {
+  /**
+   * Exempts the destination, which no path can avoid. After a break in the history, a switch that
+   * has not connected yet presumably has its rules. It is then no reason to retire a standby path,
+   * or to move the primary one, which may cost the standby path too.
+   */
+  private boolean preventsInstallation(ReservationRecord record, PathVersion path, int link) {
+    boolean awaitsSwitches =
+        record.getStandbyPath() != null && path.revision() < recoverySequence.getAsLong();
     int target = getInventory().getTarget(link);
-    return linkStates.getReportedState(link) == LinkState.UNREACHABLE
+    return (linkStates.getReportedState(link) == LinkState.UNREACHABLE && !awaitsSwitches)
         || (target != record.demand().destination()
             && (getAvoidedSwitches().get(target) || bookings.get().isOverbooked(target)));
   }

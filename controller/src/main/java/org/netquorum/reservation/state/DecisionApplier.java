@@ -133,9 +133,9 @@ final class DecisionApplier {
   }
 
   /**
-   * Makes each unreleased record unconfirmed, since lost entries may have replaced its rules. An
-   * active one gets {@code newRevision}, so that its revision and state do not go backwards. The
-   * observer is not told.
+   * Makes each unreleased record unconfirmed, since lost entries may have replaced its rules. It
+   * gets {@code newRevision}, so that its revision and state do not go backwards. No earlier
+   * revision matches it, since a lost write may have expected that one. The observer is not told.
    */
   void discardConfirmations(long recoveryIndex, long newRevision) {
     for (int slot = 0; slot < store.getSlotLimit(); slot++) {
@@ -144,10 +144,14 @@ final class DecisionApplier {
       }
       loadRecord(slot);
       after.discardConfirmations();
-      if (before.getPhase() == Phase.ACTIVE) {
-        after.setRevision(newRevision, before.getRevision());
-      }
       after.setModifiedIndex(recoveryIndex);
+      if (state.recoverySequence == newRevision) {
+        after.setRevision(newRevision, 0);
+        after.setChangedAtMillis(state.timeMillis);
+        state.events.recordChange(before, after, store.getRecordCount());
+      } else if (before.getPhase() == Phase.ACTIVE) {
+        after.setRevision(newRevision, before.getRevision()); // The rule of version 4.
+      }
       store.replaceRecord(slot, before, after);
     }
   }

@@ -64,7 +64,7 @@ final class LabelAllocator {
   /**
    * Skips the labels that a lost history may have issued, by a distance that {@code seed} varies.
    */
-  static int advanceCursor(int cursor, int labelCount, long seed) {
+  private static int advanceCursor(int cursor, int labelCount, long seed) {
     int advanced = cursor + computeSkippedCount(seed);
     return advanced < labelCount ? advanced : labelCount + advanced % labelCount;
   }
@@ -74,7 +74,7 @@ final class LabelAllocator {
   }
 
   /** A new scope has no label in use, so it never starts as wrapped. */
-  static int advanceInitialCursor(int cursor, int labelCount, long seed) {
+  private static int advanceInitialCursor(int cursor, int labelCount, long seed) {
     return advanceCursor(cursor, labelCount, seed) % labelCount;
   }
 

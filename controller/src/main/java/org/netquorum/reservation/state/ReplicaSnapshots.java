@@ -30,6 +30,11 @@ final class ReplicaSnapshots {
   private ReplicaSnapshots() {}
 
   static StateMachine.Snapshot captureSnapshot(ReplicaState state) {
+    return captureSnapshot(state, SnapshotHeader.getDefaultInstance());
+  }
+
+  /** The header also gets the fields of {@code baseHeader}. */
+  static StateMachine.Snapshot captureSnapshot(ReplicaState state, SnapshotHeader baseHeader) {
     RecordStore store = state.store;
     Inventory inventory = store.getBookings().getInventory();
     Stream<ReservationRecord> copy = store.copyRecords();
@@ -42,7 +47,8 @@ final class ReplicaSnapshots {
         store.sharedRules.captureRules(inventory.getSwitchCount());
     long[] cancelledKeys = state.cancelledReserves.copyKeys();
     SnapshotHeader.Builder header =
-        SnapshotHeader.newBuilder()
+        baseHeader.toBuilder()
+            .setRecoverySequence(state.recoverySequence)
             .addAllUploads(state.uploads.capture())
             .addAllLearnedLimits(state.getBookings().getTables().listLearnedLimits())
             .setInventoryFences(state.inventoryFences.capture())
@@ -131,6 +137,7 @@ final class ReplicaSnapshots {
     state.gates =
         state.gates.withGates(state.getInventory(), GateCodec.decodeGates(header.getGates()));
     state.abandonedReleases = AbandonedReleases.readHeader(header, state.getInventory());
+    state.recoverySequence = header.getRecoverySequence();
     state.watchPositionOffset = header.getWatchPositionOffset();
     state.cancelledReserves.loadKeys(header.getCancelledReservesList());
     state.uploads.load(header.getUploadsList());

@@ -19,6 +19,7 @@ import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
@@ -59,6 +60,7 @@ public final class ReplicaState {
   private final AtomicLong lastSequence = new AtomicLong();
 
   long watchPositionOffset;
+  volatile long recoverySequence;
   long timeMillis;
   volatile int clusterVersion = VersionRange.SUPPORTED.max();
   volatile PortGates gates = PortGates.NONE;
@@ -113,6 +115,7 @@ public final class ReplicaState {
     copy.gates = gates;
     copy.tenants = tenants;
     copy.abandonedReleases = abandonedReleases;
+    copy.recoverySequence = recoverySequence;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
@@ -231,7 +234,22 @@ public final class ReplicaState {
             gates.listGates().stream()
                 .map(gate -> new Gate(gate.link(), Gate.State.CLOSING, floor))
                 .toList());
+    // A restored cluster has version 5, although its state may not have been raised to it yet.
+    if (clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0) {
+      recoverySequence = floor;
+      timeMillis = Math.max(timeMillis, timeMicros / 1000);
+      events.skipLostNumbers(timeMicros);
+      events.startChange(timeMillis, floor, DecisionCause.MAINTENANCE, EventHistory.NO_LINK, 0, 0);
+    }
     applier.discardConfirmations(logIndex, floor);
+  }
+
+  /**
+   * Returns the sequence number of the last {@link #skipLostIdentifiers} at version 5, or 0. An
+   * older path may be installed although it is unconfirmed. Callable from any thread.
+   */
+  public long getRecoverySequence() {
+    return recoverySequence;
   }
 
   /**

@@ -3,65 +3,35 @@ package org.netquorum.reservation.state;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import org.netquorum.model.RecordBuffer;
+import org.netquorum.consensus.StateMachine;
 import org.netquorum.reservation.wire.SnapshotHeader;
-import org.netquorum.reservation.wire.StoredRecord;
 
-/** Adapts the snapshot of a backup to a network that has kept changing since. */
+/** Converts between the snapshot of a running cluster and that of a backup. */
 public final class RestoredSnapshots {
 
   private RestoredSnapshots() {}
 
+  /** Returns the snapshot of {@code state}, whose header also has {@code backupFields}. */
+  public static StateMachine.Snapshot captureBackup(
+      ReplicaState state, SnapshotHeader backupFields) {
+    return ReplicaSnapshots.captureSnapshot(state, backupFields);
+  }
+
   /**
-   * Returns {@code snapshot} with every path unconfirmed, since its rules may be gone, and with the
-   * label cursors beyond the labels of lost reservations. {@code seed} varies that distance, so
-   * that two restores of one backup continue at different labels.
+   * Returns {@code snapshot} for a new log that starts at the positive {@code firstIndex}. The
+   * first entry of that log runs {@link ReplicaState#skipLostIdentifiers}.
    */
-  public static ByteString convertSnapshot(ByteString snapshot, long seed) throws IOException {
+  public static ByteString convertSnapshot(ByteString snapshot, long firstIndex)
+      throws IOException {
     InputStream input = snapshot.newInput();
     ByteString.Output output = ByteString.newOutput();
-    SnapshotHeader header = SnapshotHeader.parseDelimitedFrom(input);
-
-    header.toBuilder()
+    SnapshotHeader.parseDelimitedFrom(input).toBuilder()
         .clearWatchPositionOffset()
-        .setListedSwitches(ByteString.EMPTY)
-        .setInitialLinkLabelCursor(
-            LabelAllocator.advanceInitialCursor(
-                header.getInitialLinkLabelCursor(), RecordStore.LINK_LABEL_COUNT, seed))
-        .setInitialBindingLabelCursor(
-            LabelAllocator.advanceInitialCursor(
-                header.getInitialBindingLabelCursor(), RecordStore.BINDING_LABEL_COUNT, seed))
-        .setSharedRules(
-            header.getSharedRules().toBuilder()
-                .setPendingStepCount(
-                    header.getSharedRules().getPendingStepCount()
-                        + LabelAllocator.computeSkippedCount(seed)))
-        .clearLinkLabelCursors()
-        .addAllLinkLabelCursors(
-            advanceCursors(header.getLinkLabelCursorsList(), RecordStore.LINK_LABEL_COUNT, seed))
-        .clearBindingLabelCursors()
-        .addAllBindingLabelCursors(
-            advanceCursors(
-                header.getBindingLabelCursorsList(), RecordStore.BINDING_LABEL_COUNT, seed))
+        .clearSettings()
+        .setRecoverySequence(firstIndex)
         .build()
         .writeDelimitedTo(output);
-    for (int count = header.getRecordCount(); count > 0; count--) {
-      markPathUnconfirmed(StoredRecord.parseDelimitedFrom(input)).writeDelimitedTo(output);
-    }
-    input.transferTo(output); // The events.
+    input.transferTo(output);
     return output.toByteString();
-  }
-
-  private static List<Integer> advanceCursors(List<Integer> cursors, int labelCount, long seed) {
-    return cursors.stream()
-        .map(cursor -> LabelAllocator.advanceCursor(cursor, labelCount, seed))
-        .toList();
-  }
-
-  private static StoredRecord markPathUnconfirmed(StoredRecord stored) {
-    RecordBuffer record = new RecordBuffer().encode(WireValues.decodeRecord(stored));
-    record.discardConfirmations();
-    return WireValues.encodeRecord(record.decode());
   }
 }

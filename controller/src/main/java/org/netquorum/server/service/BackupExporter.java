@@ -7,11 +7,14 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.backup.Backup;
+import org.netquorum.backup.BackupSettings;
+import org.netquorum.config.SharedSettings;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.request.ReservationReader;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.state.RestoredSnapshots;
 import org.netquorum.runtime.Caller;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.server.api.ApiCall;
@@ -29,18 +32,21 @@ public final class BackupExporter {
   private final ReservationReader reader;
   private final ReservationStateMachine reservations;
   private final OwnershipStateMachine owners;
+  private final SharedSettings settings;
 
   public BackupExporter(
       Scheduler stateThread,
       ConsensusModule log,
       ReservationReader reader,
       ReservationStateMachine reservations,
-      OwnershipStateMachine owners) {
+      OwnershipStateMachine owners,
+      SharedSettings settings) {
     this.stateThread = stateThread;
     this.log = log;
     this.reader = reader;
     this.reservations = reservations;
     this.owners = owners;
+    this.settings = settings;
   }
 
   void exportBackup(ServerCallStreamObserver<BackupChunk> stream) {
@@ -65,7 +71,9 @@ public final class BackupExporter {
   }
 
   private Backup captureBackup(CompletableFuture<Backup> reply) {
-    StateMachine.Snapshot snapshot = reservations.captureSnapshot();
+    StateMachine.Snapshot snapshot =
+        RestoredSnapshots.captureBackup(
+            reservations.getState(), BackupSettings.encodeSettings(settings));
     var _ =
         reply.whenComplete((_, failure) -> {
           if (failure != null) {

@@ -472,6 +472,9 @@ final class MasterSession {
 
   private void onError(int xid, ErrorReply error) {
     if (state == State.REQUESTING_ROLE && xid == roleXid) {
+      if (error.isStaleGeneration()) {
+        session.reportGeneration(owned.getIndex());
+      }
       suspendSession(
           SwitchCondition.REFUSED_MASTER,
           "refused the MASTER request of epoch "

@@ -210,6 +210,10 @@ public final class SessionRegistry {
     }
   }
 
+  void reportStaleGeneration(int switchIndex, long generation) {
+    toStateThread.execute(() -> listener.onStaleGeneration(switchIndex, generation));
+  }
+
   /** Returns false if the inventory does not list {@code dpid}. */
   private boolean adopt(long dpid) {
     int switchIndex = context.inventory().get().findSwitchByDpid(dpid);

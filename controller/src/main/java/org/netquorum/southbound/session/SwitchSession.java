@@ -112,6 +112,17 @@ public final class SwitchSession implements SwitchConnection.Handler {
     }
   }
 
+  /** Reads and reports the generation of a switch that has refused a MASTER request as stale. */
+  void reportGeneration(int switchIndex) {
+    channel.sendRequest(
+        new RoleRequest(Role.NO_CHANGE, 0),
+        message -> {
+          if (message instanceof SwitchMessage.RoleReply reply) {
+            registry.reportStaleGeneration(switchIndex, reply.generation());
+          }
+        });
+  }
+
   /** Routes messages to {@code master}; a SLAVE request must not follow its MASTER request. */
   void setMaster(@Nullable MasterSession master) {
     this.master = master;

@@ -10,6 +10,7 @@ public final class SimulatedHostRecords implements HostRecords {
   private final Supplier<StorageHost> host;
   private RuntimeRecord runtimeRecord = RuntimeRecord.getDefaultInstance();
   private CommittedMembership membership = CommittedMembership.getDefaultInstance();
+  private boolean hasRestoredMark;
   private long writeCount;
   private long durableWriteNumber;
 
@@ -51,5 +52,15 @@ public final class SimulatedHostRecords implements HostRecords {
               }
               onDurable.run();
             });
+  }
+
+  @Override
+  public boolean hasRestoredMark() {
+    return hasRestoredMark;
+  }
+
+  @Override
+  public void writeRestoredMark(boolean isMarked) {
+    hasRestoredMark = isMarked;
   }
 }

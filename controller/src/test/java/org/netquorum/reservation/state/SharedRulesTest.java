@@ -274,6 +274,7 @@ class SharedRulesTest {
     accepted.skipLostIdentifiers(fixture.logIndex + 1, 1L << 50);
     ReservationStateMachine restored =
         DecisionFixture.readSnapshot(RestoredSnapshots.convertSnapshot(backup, 2));
+    restored.skipLostIdentifiers(fixture.logIndex + 1, (1L << 50) + 2);
     for (ReservationStateMachine recovered : List.of(accepted, restored)) {
       SharedRuleInvariants.assertExactRules(recovered.getState());
       Demand demand = new Demand(0, 3, 1000, null);

@@ -1,0 +1,272 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.AcceptDisksRequest;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.Event;
+import org.netquorum.api.EventServiceGrpc;
+import org.netquorum.api.ListEventsRequest;
+import org.netquorum.api.Protection;
+import org.netquorum.api.Reason;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ResizeRequest;
+import org.netquorum.backup.Backup;
+import org.netquorum.backup.InitialState;
+import org.netquorum.model.MeterIds;
+import org.netquorum.model.VersionRange;
+import org.netquorum.ownership.OwnershipStateMachine;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.SnapshotHeader;
+import org.netquorum.server.ControllerAssembly;
+
+/** Each way of returning to an earlier state continues above the identifiers of the lost one. */
+class HistoryBreakTest extends ThreeRouteFixture {
+  private static final Instant FIRST_RECOVERY_TIME = Instant.parse("2030-01-01T00:01:00Z");
+
+  private enum BreakKind {
+    RESTORE,
+    ACCEPTED_DISKS,
+    OLD_DIRECTORIES
+  }
+
+  private InitialState restoredState;
+  private List<Runnable> imageRestorers;
+
+  @BeforeEach
+  void startWithRecoveryTime() {
+    startCluster();
+    setRecoveryTime(FIRST_RECOVERY_TIME);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noIdentifierOfTheLostHistoryIsIssuedAgain(BreakKind kind) throws IOException {
+    Reservation kept = reserve(createRequest("kept", 10, 100_000));
+    reserve(createRequest("down", 10, 2000));
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(5_000);
+    assertEquals(Map.of("kept", "ayb", "down", "DOWN"), readPaths());
+    ResizeRequest resize =
+        ResizeRequest.newBuilder()
+            .setId("kept")
+            .setBandwidthMbps(20)
+            .setExpectedRevision(readReservations().get("kept").getRevision())
+            .build();
+    saveState();
+    call(ReservationServiceGrpc.getResizeMethod(), resize);
+    Reservation lost = reserve(createRequest("lost", 10, 100_000));
+    restartEachController();
+    long lostEpoch = readEpoch();
+    Event lastLostEvent = listEvents().getLast();
+
+    returnToSavedState(kind);
+    assertEquals(Map.of("kept", "ayb", "down", "DOWN"), readPaths());
+    assertTrue(readEpoch() > lostEpoch);
+    for (Reservation reservation : listReservations()) {
+      assertTrue(reservation.getRevision() > lastLostEvent.getRevision());
+      List<Event> events =
+          listEvents().stream()
+              .filter(event -> event.getReservationId().equals(reservation.getId()))
+              .toList();
+      assertEquals(reservation.getRevision(), events.getLast().getRevision());
+      assertEquals(reservation.getChangedAt(), events.getLast().getTime());
+      assertTrue(events.getLast().getNumber() > lastLostEvent.getNumber());
+    }
+    assertCallRefused(
+        Reason.REVISION_MISMATCH, "revision", ReservationServiceGrpc.getResizeMethod(), resize);
+    assertNotEquals(
+        lost.getBindingLabel(), reserve(createRequest("new", 10, 100_000)).getBindingLabel());
+    DataPlane dataPlane = deployment.getDataPlane();
+    assertFalse(dataPlane.isDelivered(lost, dataPlane.tracePacket(lost)));
+    assertEquals(kept.getBindingLabel(), readReservations().get("kept").getBindingLabel());
+  }
+
+  @Test
+  void secondStartOfOneRestoredStateContinuesAboveTheFirst() throws IOException {
+    saveState();
+    returnToSavedState(BreakKind.RESTORE);
+    Reservation lost = reserve(createRequest("lost", 10, 100_000));
+    long lostEpoch = readEpoch();
+
+    setRecoveryTime(FIRST_RECOVERY_TIME.plusSeconds(60));
+    returnToSavedState(BreakKind.RESTORE);
+    assertTrue(reserve(createRequest("new", 10, 100_000)).getRevision() > lost.getRevision());
+    assertTrue(readEpoch() > lostEpoch);
+  }
+
+  @Test
+  void switchesAcceptARestoredClusterAlthoughTheLostHistoryHadAFastClock() throws IOException {
+    reserve(createRequest("kept", 10, 100_000));
+    saveState();
+    setRecoveryTime(FIRST_RECOVERY_TIME.plusSeconds(300));
+    returnToSavedState(BreakKind.ACCEPTED_DISKS);
+    long lostEpoch = readEpoch();
+
+    setRecoveryTime(FIRST_RECOVERY_TIME);
+    returnToSavedState(BreakKind.RESTORE);
+    assertEquals(Map.of("kept", "axb"), readPaths());
+    assertTrue(readEpoch() > lostEpoch);
+  }
+
+  @Test
+  void deletedRecordsAreRememberedAcrossAPowerLossBeforeTheElection() throws IOException {
+    saveState();
+    Reservation lost = reserve(createRequest("lost", 10, 100_000));
+    imageRestorers.forEach(Runnable::run);
+    for (ControllerHost host : deployment.getHosts()) {
+      host.deleteMembershipRecord();
+      host.startProcess();
+      deployment.getEvents().runFor(1_000);
+      host.cutPower();
+    }
+
+    startControllers();
+    assertTrue(
+        reserve(createRequest("new", 10, 100_000)).getRevision() > 1000 * lost.getRevision());
+    assertPowerLossChangesNothing();
+  }
+
+  @Test
+  void powerLossIsNoBreak() {
+    reserve(createRequest("kept", 10, 100_000));
+    assertPowerLossChangesNothing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "x", "y"})
+  void switchThatConnectsLateCostsNoStandbyPath(String lateSwitchId) throws IOException {
+    Reservation before =
+        reserve(
+            createRequest("r", 10, 100_000).toBuilder().setProtection(Protection.STANDBY).build());
+    saveState();
+    SimulatedSwitch lateSwitch = getSwitch(lateSwitchId);
+    lateSwitch.setControllers(List.of());
+    watched.add(before);
+
+    returnToSavedState(BreakKind.RESTORE);
+    deployment.getEvents().runFor(30_000);
+    lateSwitch.setControllers(MEMBER_IDS);
+    deployment.getEvents().runFor(10_000);
+    Reservation after = readReservations().get("r");
+    assertEquals(ReservationState.INSTALLED, after.getState());
+    assertEquals(before.getPathList(), after.getPathList());
+    assertEquals(before.getStandbyPathList(), after.getStandbyPathList());
+    assertEquals(
+        List.of(Event.Kind.RESERVED, Event.Kind.REVISED),
+        listEvents().stream()
+            .filter(event -> event.getReservationId().equals("r"))
+            .map(Event::getKind)
+            .toList());
+    assertEquals(List.of(), losses);
+  }
+
+  private void assertPowerLossChangesNothing() {
+    List<Reservation> before = listReservations();
+    deployment.getHosts().forEach(ControllerHost::cutPower);
+    startControllers();
+    assertEquals(before, listReservations());
+  }
+
+  private void setRecoveryTime(Instant time) {
+    deployment.getHosts().forEach(host -> host.setRecoveryTime(time));
+  }
+
+  /** The backup has the cluster version 4, as those of release 0.4.0 do. */
+  private void saveState() throws IOException {
+    deployment.getEvents().runFor(1_000);
+    imageRestorers = deployment.getHosts().stream().map(ControllerHost::captureImage).toList();
+    ControllerAssembly leader = deployment.findLeader().orElseThrow().getAssembly();
+    var reservations = (ReservationStateMachine) leader.getReservations();
+    ByteString.Output snapshot = ByteString.newOutput();
+    reservations.captureSnapshot().writeTo(snapshot);
+    InputStream input = snapshot.toByteString().newInput();
+    SnapshotHeader header =
+        SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearClusterVersion().build();
+    restoredState =
+        InitialState.restoreBackup(
+            new Backup(
+                VersionRange.FIRST_VERSION,
+                Math.max(leader.getLog().getAppliedIndex(), reservations.getLastSequence()),
+                ((OwnershipStateMachine) leader.getOwners()).getMaxEpoch(),
+                MeterIds.DEFAULT_FIRST_ID,
+                MeterIds.DEFAULT_FIRST_ID,
+                output -> {
+                  header.writeDelimitedTo(output);
+                  input.transferTo(output);
+                }),
+            MeterIds.DEFAULT_FIRST_ID);
+  }
+
+  private void returnToSavedState(BreakKind kind) {
+    imageRestorers.forEach(Runnable::run);
+    switch (kind) {
+      case RESTORE ->
+          deployment
+              .getHosts()
+              .forEach(host ->
+                  host.installState(restoredState, deployment.getSettings().createMembers(3)));
+      case OLD_DIRECTORIES -> deployment.getHosts().forEach(ControllerHost::deleteMembershipRecord);
+      case ACCEPTED_DISKS -> {
+        List.of(1, 2).forEach(id -> deployment.getHost(id).startProcess());
+        deployment.getEvents().runFor(3_000);
+        deployment
+            .startCall(
+                1,
+                ClusterServiceGrpc.getAcceptDisksMethod(),
+                AcceptDisksRequest.getDefaultInstance())
+            .awaitResponse();
+        deployment.getHost(3).startProcess();
+        deployment.getEvents().runFor(15_000);
+        return;
+      }
+    }
+    startControllers();
+  }
+
+  private void startControllers() {
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(15_000);
+  }
+
+  private void restartEachController() {
+    for (ControllerHost host : deployment.getHosts()) {
+      host.killProcess();
+      deployment.getEvents().runFor(3_000);
+      host.startProcess();
+      deployment.getEvents().runFor(5_000);
+    }
+  }
+
+  private long readEpoch() {
+    return deployment.findLeader().orElseThrow().getAssembly().getOwners().getOwner(0).epoch();
+  }
+
+  private Map<String, Reservation> readReservations() {
+    Map<String, Reservation> reservationsById = new HashMap<>();
+    listReservations().forEach(each -> reservationsById.put(each.getId(), each));
+    return reservationsById;
+  }
+
+  private List<Event> listEvents() {
+    return call(EventServiceGrpc.getListEventsMethod(), ListEventsRequest.getDefaultInstance())
+        .getEventsList();
+  }
+}
