@@ -36,3 +36,9 @@ a reservation that was acknowledged as `COMMITTED` and never installed leaves no
 | A second label in the sender's stack, with the time of the restore | Sound if the clocks order the restores, since no two histories share it. It changes what every sender pushes and the ingress rule, and needs tests with real packets. Not built |
 
 A sender that continues after a *release* meets the same reuse after a cycle. A binding label is an address and not a credential: its rule matches any port. A reservation with `match` has neither problem.
+
+## Third review
+
+The bug is listed as a known issue again, since an assumption is no fix. [One function](../history-breaks.md) now skips the labels after every break, also after a return to old directories and at each start of a restored state.
+That leaves the cases above: the rule is gone, and either the switch issued over 65,536 labels in the lost history, or two recoveries from one state chose nearby distances, or a cycle has passed.
+A distance that grows with the time since the backup was considered. It separates two recoveries only while the switch issues fewer labels than the distance grows, and it wraps, so it is no more sound than the random one.

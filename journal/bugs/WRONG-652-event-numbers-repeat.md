@@ -1,0 +1,11 @@
+# WRONG-652: event numbers repeat after a restore or `accept-disks`
+
+**Found by** two independent model testers, of the operator's tools and of the API. An archive that deduplicates by `number`, as the manual says, dropped as many new events as were lost.
+
+**Cause.** Events were added after the list of identifiers to advance was written, and neither copy of that list got them.
+
+**Fix.** [A recovery](../history-breaks.md) continues the numbers at its time in microseconds, as it does revisions. That stays below 2^53. It changes the replicated state, so `accept-disks` needs cluster version 5 for it.
+
+**Other places.** The function also advances revisions, watch positions, the inventory's revision, gates, labels and epochs. Page tokens of events hold a number, so an old one continues with the new events.
+
+**Test.** `HistoryBreakTest.noIdentifierOfTheLostHistoryIsIssuedAgain`. **Cost.** Longer deltas in one page of each ring.
