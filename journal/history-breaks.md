@@ -12,7 +12,7 @@ Now all three put the leader's time into the first entry of a term, and every re
 
 ## How a leader knows
 
-A voter reports `restored` until its boot is confirmed. An election is a recovery if a voter reports that and none is confirmed. A confirmed voter has lost nothing, or already holds the recovery entry.
+A voter reports `restored` until its boot is confirmed. An election is a recovery if most voters report that and none is confirmed. A confirmed voter has lost nothing, or already holds the recovery entry.
 
 - The first snapshot of a restore has term 1 and an index above 1.
 - A return to old directories deletes the membership record. A log whose last term has an id was written by a release that keeps that record, so its absence is evidence.
@@ -25,7 +25,7 @@ A voter reports `restored` until its boot is confirmed. An election is a recover
 | `init --restore` loads the state and calls the function | It needs a controller's heap on the operator's host. And starting its output twice repeats every identifier |
 | Both `init` and the first leader | Two events per reservation. And a leader whose clock is seconds behind that of `init` takes the margins for a wrong clock, which put the epochs 71 minutes ahead |
 
-A deleted record on one host, followed by a power loss of all, is a needless recovery. It loses nothing.
+The first version needed only one such voter. One deleted record and a power loss, which the cluster tolerates without loss, then changed every revision.
 
 ## What remains
 

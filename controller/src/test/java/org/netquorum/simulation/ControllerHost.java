@@ -201,7 +201,7 @@ public final class ControllerHost {
     recoveryTime = time;
   }
 
-  /** Deletes the membership record of a stopped host. */
+  /** The process notices the deletion at its next start. */
   void deleteMembershipRecord() {
     records.restoreMembership(CommittedMembership.getDefaultInstance());
   }

@@ -145,8 +145,10 @@ class HistoryBreakTest extends ThreeRouteFixture {
   }
 
   @Test
-  void powerLossIsNoBreak() {
+  void powerLossIsNoBreakEvenIfAMinorityLacksItsRecord() {
     reserve(createRequest("kept", 10, 100_000));
+    assertPowerLossChangesNothing();
+    deployment.getHost(1).deleteMembershipRecord();
     assertPowerLossChangesNothing();
   }
 

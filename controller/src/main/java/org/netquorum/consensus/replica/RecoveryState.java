@@ -130,10 +130,11 @@ public final class RecoveryState implements EntryObserver {
 
   /**
    * Returns whether a leader that {@code voters} elect may lack entries that took effect. A
-   * confirmed voter has lost none, or holds the entry that already records their loss.
+   * confirmed voter has lost none, or holds the entry that already records their loss. A restored
+   * minority is a rollback, which the quorum tolerates.
    */
   public static boolean followsRestore(Collection<ReplicaStatus> voters) {
-    return voters.stream().anyMatch(ReplicaStatus::getRestored)
+    return 2 * voters.stream().filter(ReplicaStatus::getRestored).count() > voters.size()
         && voters.stream().noneMatch(ReplicaStatus::getConfirmed);
   }
 
