@@ -65,6 +65,7 @@ abstract class ServiceContract extends DatapathContract {
         TO_H2.toBuilder().setEgressPort(H3_PORT).setEgressVlan(8).build());
     assertCarried("h4", createFrame(VLAN_7), "h3", createFrame(VLAN_9));
     assertCarried("h1", createFrame(), "h3", createFrame(VLAN_8));
+    assertCarried("h1", createFrame("8100a000"), "h3", createFrame("8100a008"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.netquorum.southbound;
 
+import io.netty.buffer.Unpooled;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -186,6 +187,25 @@ class RuleFormTest {
     assertEquals(formatFrame(createFrame(7)), forwardFrame(0, createFrame(7)));
     assertEquals("dropped at 0", forwardFrame(0, createFrame(8).pushTag(7)));
     assertEquals("dropped at 0", forwardFrame(0, createFrame(0).pushLabel(BINDING_LABEL)));
+    assertEquals(
+        "dropped at 0", forwardFrame(0, createFrame(0).setField(Field.ETHER_TYPE, 0x8848)));
+  }
+
+  /** WRONG-643. */
+  @Test
+  void priorityTagGetsTheEgressVlanAndHidesNothing() {
+    createSwitches(Dialect.OPEN_VSWITCH);
+    addPath(FlowMatch.ofEthernet(ACCESS_PORT, 0), 3, 9);
+    assertEquals(formatFrame(parseFrame("8100a0090806")), forwardFrame(0, parseFrame("8100a0000806")));
+    for (String header : List.of("8100a0070806", "8100a000810000000806", "8100a0008848")) {
+      assertEquals("dropped at 0", forwardFrame(0, parseFrame(header)), header);
+    }
+  }
+
+  /** {@code hexHeader} has the tags and the type. */
+  private static Packet parseFrame(String hexHeader) {
+    byte[] frame = HexFormat.of().parseHex("02".repeat(12) + hexHeader + "00".repeat(46));
+    return Packet.parseFrame(Unpooled.wrappedBuffer(frame)).copyForPort(ACCESS_PORT);
   }
 
   @Test

@@ -18,11 +18,9 @@ import org.netquorum.southbound.rules.StaticRules;
 
 class StaticRuleBookingTest {
   /** Admission does not know the dialect, so it books these on every switch. */
-  private static final int ETHERNET_RULE_COUNT = 3;
+  private static final int ETHERNET_RULE_COUNT = 5;
 
   private static final int PURGE_RULE_COUNT = 1;
-
-  private static final int UNUSED_RULE_COUNT = 2;
 
   @ParameterizedTest
   @EnumSource
@@ -48,7 +46,6 @@ class StaticRuleBookingTest {
                   .size()
               + IsolationRules.createHostFilters().size()
               + PURGE_RULE_COUNT
-              + UNUSED_RULE_COUNT
               + 1
               + inventory.getOutgoingLinks(switchIndex).length
               + (dialect == Dialect.OPEN_VSWITCH ? 0 : ETHERNET_RULE_COUNT)

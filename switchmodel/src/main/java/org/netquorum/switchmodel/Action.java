@@ -16,6 +16,9 @@ public sealed interface Action {
   /** Nicira's {@code set_field:N->vlan_tci}. */
   record SetVlanTci(int tci) implements Action {}
 
+  /** Nicira's {@code load:N->vlan_tci[0..12]}, which keeps the priority. */
+  record LoadVlan(int value) implements Action {}
+
   record ApplyGroup(int groupId) implements Action {}
 
   record ApplyMeter(int meterId) implements Action {}

@@ -30,6 +30,11 @@ final class ActionDecoder {
   /** The subtype of {@code resubmit}, and the port IN_PORT. */
   private static final int RESUBMIT_HEADER = 0x000e_fff8;
 
+  /** The first two words of {@code load:N->vlan_tci[0..12]}. */
+  private static final long LOAD_NICIRA_HEADER = 0xffff_0018_0000_2320L;
+
+  private static final long LOAD_VLAN_HEADER = 0x0007_000c_0000_0802L;
+
   private static final int MAX_LENGTH = 1024;
 
   /** The order in which instructions execute, whatever their order in the message. */
@@ -186,6 +191,12 @@ final class ActionDecoder {
         checkPacketType(known.action());
         return known.action();
       }
+    }
+    if (input.getLong(offset) == LOAD_NICIRA_HEADER
+        && input.getLong(offset + 8) == LOAD_VLAN_HEADER) {
+      long value = input.getLong(offset + 16);
+      ErrorCode.BAD_SET_ARGUMENT.require(value >>> 13 == 0);
+      return new Action.LoadVlan((int) value);
     }
     ErrorCode.BAD_ACTION_EXPERIMENTER_TYPE.require(
         input.getLong(offset) == SHORT_NICIRA_HEADER

@@ -79,6 +79,7 @@ final class Pipeline {
       case Action.SetQueue(int id) -> queueId = id;
       case Action.SetMplsTtl(int ttl) -> packet.setTtl(ttl);
       case Action.SetVlanTci(int tci) -> packet.vlanTci = tci;
+      case Action.LoadVlan(int value) -> packet.vlanTci = (packet.vlanTci & 0xe000) | value;
       case Action.PopMpls(int etherType) -> {
         requireValidHeader(packet.popLabel(etherType));
         pendingLabelCountChange--;

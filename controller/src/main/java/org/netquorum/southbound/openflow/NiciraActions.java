@@ -74,6 +74,13 @@ final class NiciraActions {
         "ffff001000002320000efff8" + HexFormat.of().toHexDigits((byte) table) + "000000");
   }
 
+  /** Creates {@code load:N->vlan_tci[0..12]}, which adds a tag or keeps the priority of one. */
+  static Action createLoadVlan(int vlan) {
+    return parseAction(
+        "ffff0018000023200007000c00000802"
+            + HexFormat.of().toHexDigits((long) (WireFormat.VLAN_PRESENT | vlan)));
+  }
+
   /** Returns the constant that equals {@code action}, if any, so that listed rules share it. */
   static Action intern(Action action) {
     return CONSTANTS.getOrDefault(action, action);

@@ -19,6 +19,11 @@ final class Pseudowire {
   /** Marks a decapsulated frame. The lower 16 bits of the metadata are its egress port. */
   private static final long EGRESS_FLAG = 1 << 16;
 
+  /** Marks a frame that gets a tag. It passes the frame table with its first tag, too. */
+  private static final long PUSH_FLAG = 1 << 17;
+
+  private static final int ETH_TYPE_MULTICAST_MPLS = 0x8848;
+
   /** A bridge along a link never learns a multicast address, so no host can make it filter one. */
   static final Action SET_OUTER_DESTINATION =
       new Action.SetField(MatchField.ofEthernetDestination(0x034e_5100_0002L, -1));
@@ -37,9 +42,13 @@ final class Pseudowire {
     List<Action> actions = new ArrayList<>(20);
     boolean pushesTag = match.vlan() == 0 && egressVlan != 0;
     if (pushesTag) {
-      actions.add(Action.PUSH_VLAN);
-    }
-    if (egressVlan != match.vlan()) {
+      // As in IEEE 802.1Q, a priority tag gets the VLAN id. Any other tag would become a second one.
+      Collections.addAll(
+          actions,
+          createSetMetadata(PUSH_FLAG),
+          NiciraActions.createResubmit(pipeline.getFrameTable()),
+          NiciraActions.createLoadVlan(egressVlan));
+    } else if (egressVlan != match.vlan()) {
       actions.add(
           egressVlan == 0
               ? Action.POP_VLAN
@@ -62,6 +71,10 @@ final class Pseudowire {
     }
     actions.add(LabelActions.createOutput(match, outPort));
     return actions;
+  }
+
+  private static Action createSetMetadata(long value) {
+    return new Action.SetField(MatchField.ofMetadata(value, -1));
   }
 
   private static void addEncapsulation(int[] labels, List<Action> actions) {
@@ -100,7 +113,16 @@ final class Pseudowire {
   /** Creates the rules of the frame table, which sees a frame without its first tag. */
   static List<FlowRule> createStaticRules(Pipeline pipeline) {
     return List.of(
+        createFrameRule(
+            pipeline,
+            4,
+            FlowMatch.ANY
+                .withField(MatchField.ofMetadata(PUSH_FLAG, PUSH_FLAG))
+                .withField(MatchField.of(OXM_VLAN_VID, VLAN_PRESENT, -1)),
+            createSetMetadata(0)),
         createFrameRule(pipeline, 3, FlowMatch.ANY_MPLS, NiciraActions.EXIT),
+        createFrameRule(
+            pipeline, 3, FlowMatch.ANY.withEthType(ETH_TYPE_MULTICAST_MPLS), NiciraActions.EXIT),
         createFrameRule(
             pipeline,
             2,

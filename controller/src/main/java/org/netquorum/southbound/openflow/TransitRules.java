@@ -99,7 +99,7 @@ public final class TransitRules {
     return isShared ? label : -1;
   }
 
-  /** Creates the static rules of segments and Ethernet services: one per link, and up to four. */
+  /** Creates the static rules of segments and Ethernet services: one per link, and up to six. */
   public static List<FlowRule> createStaticRules(Pipeline pipeline, int[] linkPorts) {
     List<FlowRule> rules = new ArrayList<>();
     rules.add(
