@@ -130,8 +130,8 @@ class PathFormTest {
 
   @Test
   void sharedRuleCountsOnceAgainstMaxRules() {
-    limitRules("b", 5);
-    limitRules("d", 5);
+    limitRules("b", 6);
+    limitRules("d", 6);
     for (int index = 0; index < 100; index++) {
       cluster.await(cluster.reserve(1, "r" + index, "a", "d", 1));
     }
@@ -140,8 +140,8 @@ class PathFormTest {
 
   @Test
   void pathGetsItsOwnRulesIfTheSharedOnesDoNotFit() {
-    // Two of these entries are headroom.
-    limitRules("d", 3);
+    // Three of these entries are headroom.
+    limitRules("d", 4);
     cluster.await(cluster.reserve(1, "r", "a", "d", 1));
     cluster.advanceMillis(0);
     assertFalse(hasSegments("r"));

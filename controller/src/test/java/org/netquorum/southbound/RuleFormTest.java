@@ -1,11 +1,11 @@
 package org.netquorum.southbound;
 
-import io.netty.buffer.Unpooled;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -196,7 +196,8 @@ class RuleFormTest {
   void priorityTagGetsTheEgressVlanAndHidesNothing() {
     createSwitches(Dialect.OPEN_VSWITCH);
     addPath(FlowMatch.ofEthernet(ACCESS_PORT, 0), 3, 9);
-    assertEquals(formatFrame(parseFrame("8100a0090806")), forwardFrame(0, parseFrame("8100a0000806")));
+    assertEquals(
+        formatFrame(parseFrame("8100a0090806")), forwardFrame(0, parseFrame("8100a0000806")));
     for (String header : List.of("8100a0070806", "8100a000810000000806", "8100a0008848")) {
       assertEquals("dropped at 0", forwardFrame(0, parseFrame(header)), header);
     }

@@ -42,7 +42,8 @@ final class Pseudowire {
     List<Action> actions = new ArrayList<>(20);
     boolean pushesTag = match.vlan() == 0 && egressVlan != 0;
     if (pushesTag) {
-      // As in IEEE 802.1Q, a priority tag gets the VLAN id. Any other tag would become a second one.
+      // As in IEEE 802.1Q, a priority tag gets the VLAN id. Any other tag would become a second
+      // one.
       Collections.addAll(
           actions,
           createSetMetadata(PUSH_FLAG),
