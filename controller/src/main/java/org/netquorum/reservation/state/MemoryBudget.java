@@ -86,8 +86,8 @@ public record MemoryBudget(long heapBytes, int memberCount) {
    * addition.
    */
   public boolean canAddStandby(ReplicaState state, ReservationRecord record, int hopCount) {
-    return record.demand().getDirectionCount() * StateSize.HOP_BYTES * hopCount
-        <= computeFreeBytes(state);
+    long legBytes = StateSize.STANDBY_LEG_BYTES + StateSize.HOP_BYTES * hopCount;
+ return record.demand().getDirectionCount() * legBytes <= computeFreeBytes(state);
   }
 
   /** Returns whether a path may get segments. They never take the room of longer paths. */

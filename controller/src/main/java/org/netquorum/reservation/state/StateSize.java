@@ -32,7 +32,10 @@ public final class StateSize {
   /** An ingress rule with its meter and its decoded record. */
   private static final long INGRESS_RULE_BYTES = 1100;
 
-  /** The path length that is assumed while there is no record. */
+  /** What the ingress holds for a standby leg, apart from its hops. */
+ static final long STANDBY_LEG_BYTES = 700;
+
+ /** The path length that is assumed while there is no record. */
   private static final int TYPICAL_HOP_COUNT = 5;
 
   private int recordCount;
@@ -148,8 +151,32 @@ public final class StateSize {
       perHopRuleCount += (long) sign * record.getLinkLabelCount(path);
       sharedHopCount += record.hasSegments(path) ? sign * record.getHopCount(path) : 0;
     }
-    ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, record.getSource() + 1);
-    ingressBytesBySwitch[record.getSource()] += sign * INGRESS_RULE_BYTES;
+    countIngress(record.getSource(), sign * INGRESS_RULE_BYTES);
+    countFurtherLegs(record, sign);
+  }
+
+  /** The owner of the reverse ingress holds as much as that of the forward one. */
+  private void countFurtherLegs(EncodedRecord record, int sign) {
+    long legBytes = 0;
+    if (record.isBidirectional()) {
+      legBytes += estimateRecordBytes(record.getIdByteCount(), record.hasMatch(), 0);
+      countIngress(record.getDestination(), sign * INGRESS_RULE_BYTES);
+    }
+    if (record.hasLeg(LegRole.FORWARD_STANDBY)) {
+      legBytes += STANDBY_LEG_BYTES;
+      countIngress(record.getSource(), sign * STANDBY_LEG_BYTES);
+    }
+    if (record.hasLeg(LegRole.REVERSE_STANDBY)) {
+      legBytes += STANDBY_LEG_BYTES;
+      countIngress(record.getDestination(), sign * STANDBY_LEG_BYTES);
+    }
+    heapBytes += sign * legBytes;
+    recordRuleBytes += sign * legBytes;
+  }
+
+  private void countIngress(int switchIndex, long addedBytes) {
+    ingressBytesBySwitch = LongArrays.grow(ingressBytesBySwitch, switchIndex + 1);
+    ingressBytesBySwitch[switchIndex] += addedBytes;
   }
 
   private static int sumLongestPaths(EncodedRecord record) {
