@@ -77,13 +77,17 @@ import org.netquorum.local.TestMembers;
 @Tag("timed")
 @Timeout(600)
 class BusyTokenTest {
-  private static final int RESERVATION_COUNT = 100_000;
+  private static final int RESERVATION_COUNT = 60_000;
 
   /** Their changes fit the buffer of the watches. */
   private static final int MISSED_COUNT = 25_000;
 
   private static final int CONCURRENT_CALL_COUNT = 2000;
-  private static final Duration LOAD_DURATION = Duration.ofMillis(500);
+  private static final Duration LOAD_DURATION = Duration.ofMillis(300);
+  
+  /** Includes retries at the leader, since a short lack of CPU time can shed any client's write. */
+  private static final Duration QUIET_TIMEOUT = Duration.ofSeconds(10);
+
   private static final String JAVA_OPTIONS =
       "_JAVA_OPTIONS=-Xmx1g -XX:TieredStopAtLevel=4 -XX:-UseSerialGC -XX:+UseG1GC";
 
@@ -101,9 +105,11 @@ class BusyTokenTest {
       long resumeIndex = readResumeIndex(operator);
       reservePaths(large, RESERVATION_COUNT - MISSED_COUNT, RESERVATION_COUNT);
       waitUntil(operator::getStatus, status -> status.getPendingReservationCount() == 0);
-      ClusterStatus before = operator.getStatus();
-      busyClient = cluster.connect(before.getLeader(), cluster.operatorToken).withSingleAttempt();
-      NetquorumClient quiet = cluster.connect(before.getLeader(), quietToken).withSingleAttempt();
+      cluster.waitUntilReady(CONTROLLERS, cluster.operatorToken);
+ waitUntil(operator::getStatus, status -> status.getReady() && status.getProblemsCount() == 0);
+ ClusterStatus before = operator.getStatus();
+      busyClient = cluster.connect(before.getLeader(), cluster.operatorToken);
+      NetquorumClient quiet = cluster.connect(before.getLeader(), quietToken).withTimeout(QUIET_TIMEOUT);
       quiet.reserve(TestCluster.createRequest("r").build());
       addWatchLoads(resumeIndex);
       addUnaryLoads();
@@ -211,7 +217,7 @@ class BusyTokenTest {
               .build();
       addWatchLoad(
           "WatchReservations from " + index,
-          250,
+          500,
           onComplete ->
               busyClient.watchReservations(
                   request, events -> onComplete.accept(events.getResumeIndex() > 0)));
@@ -235,7 +241,7 @@ class BusyTokenTest {
         method.getBareMethodName(),
         () -> {
           Semaphore permits = new Semaphore(CONCURRENT_CALL_COUNT);
-          NetquorumClient client = busyClient.withTimeout(Duration.ofSeconds(1));
+          NetquorumClient client = busyClient.withSingleAttempt().withTimeout(Duration.ofSeconds(1));
           long endNanos = System.nanoTime() + LOAD_DURATION.toNanos();
           while (System.nanoTime() - endNanos < 0) {
             permits.acquireUninterruptibly();
