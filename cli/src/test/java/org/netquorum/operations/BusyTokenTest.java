@@ -84,7 +84,7 @@ class BusyTokenTest {
 
   private static final int CONCURRENT_CALL_COUNT = 2000;
   private static final Duration LOAD_DURATION = Duration.ofMillis(300);
-  
+
   /** Includes retries at the leader, since a short lack of CPU time can shed any client's write. */
   private static final Duration QUIET_TIMEOUT = Duration.ofSeconds(10);
 
@@ -106,10 +106,11 @@ class BusyTokenTest {
       reservePaths(large, RESERVATION_COUNT - MISSED_COUNT, RESERVATION_COUNT);
       waitUntil(operator::getStatus, status -> status.getPendingReservationCount() == 0);
       cluster.waitUntilReady(CONTROLLERS, cluster.operatorToken);
- waitUntil(operator::getStatus, status -> status.getReady() && status.getProblemsCount() == 0);
- ClusterStatus before = operator.getStatus();
+      waitUntil(operator::getStatus, status -> status.getReady() && status.getProblemsCount() == 0);
+      ClusterStatus before = operator.getStatus();
       busyClient = cluster.connect(before.getLeader(), cluster.operatorToken);
-      NetquorumClient quiet = cluster.connect(before.getLeader(), quietToken).withTimeout(QUIET_TIMEOUT);
+      NetquorumClient quiet =
+          cluster.connect(before.getLeader(), quietToken).withTimeout(QUIET_TIMEOUT);
       quiet.reserve(TestCluster.createRequest("r").build());
       addWatchLoads(resumeIndex);
       addUnaryLoads();
@@ -241,7 +242,8 @@ class BusyTokenTest {
         method.getBareMethodName(),
         () -> {
           Semaphore permits = new Semaphore(CONCURRENT_CALL_COUNT);
-          NetquorumClient client = busyClient.withSingleAttempt().withTimeout(Duration.ofSeconds(1));
+          NetquorumClient client =
+              busyClient.withSingleAttempt().withTimeout(Duration.ofSeconds(1));
           long endNanos = System.nanoTime() + LOAD_DURATION.toNanos();
           while (System.nanoTime() - endNanos < 0) {
             permits.acquireUninterruptibly();

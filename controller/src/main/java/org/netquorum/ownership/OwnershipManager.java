@@ -8,12 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
-import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
-import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.ControllerReport;
-import org.netquorum.ownership.wire.OwnershipCommand;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -43,14 +40,6 @@ public final class OwnershipManager implements ConnectionListener {
   private long nextReportNanos;
   private boolean tickScheduled;
 
-  /** Counts the commands that gave switches to this controller. */
-  private long gainCount;
-
-  /** The {@code gainCount} at the start of the last successful read. */
-  private long confirmedGainCount;
-
-  private boolean isReading;
-
   public OwnershipManager(
       Scheduler scheduler,
       ReplicatedLog log,
@@ -74,7 +63,7 @@ public final class OwnershipManager implements ConnectionListener {
     scheduler.execute(() -> {
       channel.setReceiver(
           (senderId, message) -> receiveReport(senderId, ControllerReport.parseFrom(message)));
-      owners.addListener(this::onOwnersChanged);
+      owners.addListener(_ -> assigner.clearProposal());
       log.addListener(
           new ReplicatedLog.Listener() {
             @Override
@@ -108,72 +97,8 @@ public final class OwnershipManager implements ConnectionListener {
     encodedConnections = null;
   }
 
-  private void onOwnersChanged(int[] switchIndexes) {
-    assigner.clearProposal();
-    if (IntStream.of(switchIndexes)
-        .anyMatch(index -> owners.getOwner(index).controllerId() == log.getLocalId())) {
-      gainCount++;
-    }
-  }
-
-  /** A takeover starts with the same read, so it is possible once this one has succeeded. */
-  private void confirmGains() {
-    if (isReading || confirmedGainCount == gainCount) {
-      return;
-    }
-    isReading = true;
-    long readGainCount = gainCount;
-    log.read(
-        StateClass.OWNERSHIP,
-        ReplicatedLog.ALL_KEYS,
-        confirmed -> {
-          isReading = false;
-          confirmedGainCount = confirmed ? readGainCount : confirmedGainCount;
-        });
-  }
-
-  /**
-   * Without a majority, this controller can serve only the switches that it has taken over. A read
-   * that fails despite a majority would fail at every successor too.
-   */
-  private boolean canServeSwitches() {
-    return log.isReady() && (confirmedGainCount == gainCount || log.isMajorityReachable());
-  }
-
-  /**
-   * Continues above the generation of a lost history, whose clock was ahead of this one's. That
-   * ends once the switch has accepted an owner after the break, so an old cluster that still runs
-   * never takes a switch back. The session repeats its request if the proposal is lost.
-   */
-  @Override
-  public void onStaleGeneration(int switchIndex, long generation) {
-    Owner owner = owners.getOwner(switchIndex);
-    if (!reservations.awaitsLostLabels(switchIndex)
-        || owner.controllerId() != log.getLocalId()
-        || owner.incarnation() != log.getIncarnation()
-        || generation <= owner.epoch()
-        || generation > MAX_LOST_GENERATION) {
-      return;
-    }
-    OwnershipCommand.Builder command =
-        OwnershipCommand.newBuilder()
-            .setBasisIndex(owner.index())
-            .putEpochLowerBounds(
-                switchIndex, generation + AssignmentRound.REPLACEMENT_EPOCH_MARGIN);
-    command
-        .addAssignmentsBuilder()
-        .setControllerId(owner.controllerId())
-        .setIncarnation(owner.incarnation())
-        .addSwitchIndexes(switchIndex);
-    var _ =
-        log.propose(
-            StateClass.OWNERSHIP,
-            new long[] {OwnershipStateMachine.getKey(switchIndex)},
-            command.build().toByteString());
-  }
-
   private void onTick() {
-    confirmGains();
+
     sendReport();
     assigner.onTick(scheduler.getNanos());
   }
@@ -212,7 +137,7 @@ public final class OwnershipManager implements ConnectionListener {
     ControllerReport.Builder report =
         ControllerReport.newBuilder()
             .setIncarnation(log.getIncarnation())
-            .setReady(canServeSwitches())
+            .setReady(log.isReady())
             .setDraining(isDrained.getAsBoolean())
             .setConnectedSwitches(encodedConnections);
     for (Member member : log.getMembers()) {

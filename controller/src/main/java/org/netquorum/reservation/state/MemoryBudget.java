@@ -87,7 +87,7 @@ public record MemoryBudget(long heapBytes, int memberCount) {
    */
   public boolean canAddStandby(ReplicaState state, ReservationRecord record, int hopCount) {
     long legBytes = StateSize.STANDBY_LEG_BYTES + StateSize.HOP_BYTES * hopCount;
- return record.demand().getDirectionCount() * legBytes <= computeFreeBytes(state);
+    return record.demand().getDirectionCount() * legBytes <= computeFreeBytes(state);
   }
 
   /** Returns whether a path may get segments. They never take the room of longer paths. */

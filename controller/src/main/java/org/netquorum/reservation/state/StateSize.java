@@ -33,9 +33,9 @@ public final class StateSize {
   private static final long INGRESS_RULE_BYTES = 1100;
 
   /** What the ingress holds for a standby leg, apart from its hops. */
- static final long STANDBY_LEG_BYTES = 700;
+  static final long STANDBY_LEG_BYTES = 700;
 
- /** The path length that is assumed while there is no record. */
+  /** The path length that is assumed while there is no record. */
   private static final int TYPICAL_HOP_COUNT = 5;
 
   private int recordCount;

@@ -21,7 +21,8 @@ class StateSizeTest {
   /** journal/bugs/CRASH-631-growing-records-exhaust-the-heap.md has the measurement. */
   @ParameterizedTest
   @CsvSource({"false, false, 1870", "false, true, 3137", "true, false, 4369", "true, true, 4912"})
-  void estimateCoversTheMeasuredHeapOfAnOwner(boolean isBidirectional, boolean isProtected, long measuredBytes) {
+  void estimateCoversTheMeasuredHeapOfAnOwner(
+      boolean isBidirectional, boolean isProtected, long measuredBytes) {
     StateSize size = new StateSize();
     EncodedRecord record = createRecord(isBidirectional, isProtected);
 
@@ -39,15 +40,34 @@ class StateSizeTest {
     DemandOptions options =
         DemandOptions.DEFAULT
             .withService(isBidirectional, DemandOptions.Payload.IPV4)
-            .withProtection(isProtected ? DemandOptions.Protection.STANDBY : DemandOptions.Protection.NONE);
+            .withProtection(
+                isProtected ? DemandOptions.Protection.STANDBY : DemandOptions.Protection.NONE);
     List<PathVersion> paths = List.of(new PathVersion(1, new int[] {0, 2}, new int[] {17, 18}, 1));
     List<Leg> legs =
         LegRole.ALL.stream()
-            .filter(role -> (isBidirectional || !role.isReverse()) && (isProtected || !role.isStandby()))
+            .filter(role ->
+                (isBidirectional || !role.isReverse()) && (isProtected || !role.isStandby()))
             .map(role -> new Leg(role, /* isActive= */ true, 1, paths))
             .toList();
     Demand demand = new Demand(0, 1, 1000, new TrafficMatch(1, 0, 0, 0, 0, 0, 2, 0), options);
     return new RecordBuffer()
-        .encode(new ReservationRecord("r100000", 0, 1, demand, 16, isBidirectional ? 17 : 0, ReservationRecord.Phase.ACTIVE, DownReason.NONE, 1, 1, 1, 0, legs, 0, 0, 2));
+        .encode(
+            new ReservationRecord(
+                "r100000",
+                0,
+                1,
+                demand,
+                16,
+                isBidirectional ? 17 : 0,
+                ReservationRecord.Phase.ACTIVE,
+                DownReason.NONE,
+                1,
+                1,
+                1,
+                0,
+                legs,
+                0,
+                0,
+                2));
   }
 }
