@@ -27,8 +27,15 @@ public final class RegionNames {
 
   /** Returns the end of an error message about {@code name}, or null if it has one spelling. */
   public @Nullable String describeConflict(String name) {
+    return describeConflict("region", name);
+  }
+
+  /** Likewise for names of another {@code kind} that are compared exactly, such as risk groups. */
+  public @Nullable String describeConflict(String kind, String name) {
     String other = otherSpellings.get(name);
-    return other == null ? null : "is another spelling of the region \"" + other + "\"; use one";
+    return other == null
+        ? null
+        : "is another spelling of the %s \"%s\"; use one".formatted(kind, other);
   }
 
   private static String foldName(String name) {

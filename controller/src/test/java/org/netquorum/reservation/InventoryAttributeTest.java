@@ -62,6 +62,19 @@ class InventoryAttributeTest {
     assertEquals(List.of(), getInventory().getLinkAttributes(0).riskGroups());
   }
 
+  /** WRONG-683. */
+  @Test
+  void secondSpellingOfARiskGroupIsRefused() throws IOException {
+    load(ALL_ATTRIBUTES);
+    String link =
+        "links { source: 'a' target: 'b' source_port: 2 target_port: 2 capacity_mbps: 1 delay_us: 1 risk_groups: '%s' }";
+    cluster.assertRefused(
+        Reason.INVALID_ARGUMENT,
+        cluster.loadTopology(TextFormat.parse(link.formatted("Duct"), Topology.class)));
+    load(link.formatted("duct"));
+    assertEquals(List.of("duct"), getInventory().getLinkAttributes(2).riskGroups());
+  }
+
   @Test
   void changeOfAttributesKeepsTheGraphAndCallsNoListener() throws IOException {
     List<Inventory> notified = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -83,11 +84,16 @@ final class Element {
     }
   }
 
-  private boolean hasValue(String key) {
-    String name = InventoryAttributes.getAttributeName(key);
+  /** Returns whether the element states the value of {@code key}, under any spelling or unit. */
+  boolean hasValue(String key) {
+    String name = getValueName(key);
     return values.containsKey(Attribute.find(key))
-        || otherFields.stream()
-            .anyMatch(field -> InventoryAttributes.getAttributeName(field.key()).equals(name));
+        || otherFields.stream().anyMatch(field -> getValueName(field.key()).equals(name));
+  }
+
+  private static String getValueName(String key) {
+    return Objects.requireNonNullElse(
+        LinkValues.findStandardKey(key), InventoryAttributes.getAttributeName(key));
   }
 
   /** Data frames write NaN for absent values. */

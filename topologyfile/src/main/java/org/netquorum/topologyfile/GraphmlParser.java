@@ -164,11 +164,14 @@ final class GraphmlParser {
         statedNames.add(key.name());
       }
     }
-    for (Key key : keys.values()) {
-      if ((key.domain().equals(domain) || key.domain().equals("all"))
-          && !statedNames.contains(key.name())) {
-        element.addValue(key.name(), key.defaultValue(), key.isNumeric());
-      }
+    List<Key> defaultedKeys =
+        keys.values().stream()
+            .filter(key -> key.defaultValue() != null)
+            .filter(key -> key.domain().equals(domain) || key.domain().equals("all"))
+            .filter(key -> !statedNames.contains(key.name()) && !element.hasValue(key.name()))
+            .toList();
+    for (Key key : defaultedKeys) {
+      element.addValue(key.name(), key.defaultValue(), key.isNumeric());
     }
     return element;
   }

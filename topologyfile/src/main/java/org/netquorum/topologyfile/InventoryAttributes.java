@@ -20,14 +20,20 @@ import org.netquorum.topologyfile.Element.Field;
  */
 final class InventoryAttributes {
   static final long MAX_PORT = 0xffffff00L;
+  static final String EMPTY_LIST = "[]";
   private static final Set<String> LIST_NAMES = Set.of("accessports", "riskgroups", "clear");
   private static final Pattern BRACKETED_TEXT = Pattern.compile("[\\[({].+[\\])}]", Pattern.DOTALL);
 
   // Keys that resemble an attribute. Ignoring one would leave its limit unset.
-  private static final Pattern ACCESS_PORT_KEY = Pattern.compile("^access port\\b");
-  private static final Pattern TABLE_LIMIT_KEY = Pattern.compile("^max (rule|meter)$");
-  private static final Pattern LAG_KEY = Pattern.compile("^flow cache lag\\b");
-  private static final Pattern RISK_GROUP_KEY = Pattern.compile("^risk group\\b");
+  private static final Pattern ACCESS_PORT_KEY =
+      Pattern.compile("^access port\\b| access ports?\\b");
+  private static final Pattern TABLE_LIMIT_KEY =
+      Pattern.compile("^max (rule|meter)$| max (rule|meter)s?$");
+  private static final Pattern LAG_KEY = Pattern.compile("\\bflow cache lag\\b");
+  private static final Pattern RISK_GROUP_KEY =
+      Pattern.compile("^risk group\\b| risk (link )?groups?\\b|\\bsrlgs?\\b");
+  private static final Pattern NODE_RISK_GROUP_KEY =
+      Pattern.compile("^risk groups\\b|" + RISK_GROUP_KEY.pattern());
 
   private InventoryAttributes() {}
 
@@ -41,6 +47,7 @@ final class InventoryAttributes {
     element.refuseUnreadField(ACCESS_PORT_KEY, "access_ports");
     element.refuseUnreadField(TABLE_LIMIT_KEY, "max_rules or max_meters");
     element.refuseUnreadField(LAG_KEY, "flow_cache_lag_ms");
+    element.refuseUnreadField(NODE_RISK_GROUP_KEY, "risk_groups of each link of the switch");
     element.findInteger(Attribute.MAX_RULES, 0).ifPresent(node::setMaxRules);
     element.findInteger(Attribute.MAX_METERS, 0).ifPresent(node::setMaxMeters);
     element.findInteger(Attribute.FLOW_CACHE_LAG_MS, 0).ifPresent(node::setFlowCacheLagMs);
@@ -55,6 +62,15 @@ final class InventoryAttributes {
     element.refuseUnreadField(RISK_GROUP_KEY, "risk_groups");
     link.addAllRiskGroups(readTexts(element, "risk_groups"))
         .addAllClear(readTexts(element, "clear"));
+  }
+
+  /** A load keeps the groups of a link that lists none, so an empty list must clear them. */
+  static void clearEmptyRiskGroups(Element element, Link.Builder link) {
+    if (link.getRiskGroupsCount() == 0
+        && !findFields(element, "risk_groups").isEmpty()
+        && !link.getClearList().contains("risk_groups")) {
+      link.addClear("risk_groups");
+    }
   }
 
   /** Returns the fields of the list {@code key}, those of its elements included. */
@@ -91,7 +107,7 @@ final class InventoryAttributes {
     }
     return Arrays.stream(field.value().split(","))
         .map(String::strip)
-        .filter(text -> !text.isEmpty() && !text.equals("[]"))
+        .filter(text -> !text.isEmpty() && !text.equals(EMPTY_LIST))
         .toList();
   }
 

@@ -81,7 +81,9 @@ final class LinkImporter {
         new EdgeMerger(summary).mergeEdges(edges, graph.isMultigraph(), defaults.portsAsWritten());
     ports.assignPorts(edges);
     for (Edge edge : edges) {
-      if (!ports.isStored(edge.link)) {
+      if (ports.isStored(edge.link)) {
+        InventoryAttributes.clearEmptyRiskGroups(edge.element, edge.link);
+      } else {
         applyLabelRates(edge);
         applyDefaults(edge.link);
       }
@@ -136,18 +138,19 @@ final class LinkImporter {
 
   /**
    * NetworkX writes each undirected edge from the end that it lists first among the nodes,
-   * whichever end the program passed first.
+   * whichever end the program passed first. A minority of the edges may have been added by hand.
    */
   private boolean isSortedByNode(List<Element> edges) throws InvalidFileException {
     int previous = 0;
+    int unsortedCount = 0;
     for (Element edge : edges) {
       int source = getSwitchIndex(edge, Attribute.SOURCE);
       if (source < previous || source > getSwitchIndex(edge, Attribute.TARGET)) {
-        return false;
+        unsortedCount++;
       }
       previous = source;
     }
-    return true;
+    return 2 * unsortedCount < edges.size();
   }
 
   private void requireKnownOrientation(Element edge, Link.Builder link)

@@ -105,6 +105,18 @@ final class LinkValues {
         });
   }
 
+  /** Returns the link's field that {@code key} gives a value of, or null. */
+  static @Nullable String findStandardKey(String key) {
+    String name = Attribute.normalizeKey(key);
+    if (CAPACITY.keyPattern().matcher(name).matches()) {
+      return CAPACITY.standardKey();
+    }
+    return DELAY.keyPattern().matcher(name).matches()
+            || DISTANCE.keyPattern().matcher(name).matches()
+        ? DELAY.standardKey()
+        : null;
+  }
+
   /** Returns null if the edge states no capacity. */
   @Nullable Long readCapacityMbps(Element edge) throws InvalidFileException {
     BigDecimal mbps = readQuantity(edge, CAPACITY);

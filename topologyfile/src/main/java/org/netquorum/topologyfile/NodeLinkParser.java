@@ -108,9 +108,13 @@ final class NodeLinkParser {
 
   private void parseValue(Element element, String key) throws IOException {
     if (parser.currentToken().isStructStart()) {
-      for (int index = 0; !parser.nextValue().isStructEnd(); index++) {
+      int index = 0;
+      for (; !parser.nextValue().isStructEnd(); index++) {
         parseValue(
             element, key + "." + Objects.toString(parser.currentName(), Integer.toString(index)));
+      }
+      if (index == 0 && Attribute.normalizeKey(key).equals("riskgroups")) {
+        element.addValue(key, InventoryAttributes.EMPTY_LIST, /* isNumeric= */ false);
       }
     } else {
       element.addValue(key, parser.getValueAsString(), parser.currentToken().isNumeric());

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.netquorum.api.Link;
 import org.netquorum.api.LinkOrBuilder;
@@ -92,13 +93,14 @@ final class PortAssigner {
 
   /**
    * Pairs parallel edges with the stored links of the same switches: by their values if the file
-   * changes none of those, and otherwise in the order of both.
+   * changes none of those, and otherwise in the order of both, unless the values contradict that.
    */
   private void copyStoredPorts(List<Edge> edges, List<Link> links) throws InvalidFileException {
     List<Edge> pairedEdges = findUnchangedEdges(edges, links);
     if (pairedEdges.size() < links.size()) {
       if (edges.size() < links.size()
-          || (edges.size() > links.size() && haveDifferentValues(edges))) {
+          || (edges.size() > links.size() && haveDifferentValues(edges))
+          || isReordered(edges, links)) {
         throw edges
             .getFirst()
             .element
@@ -125,9 +127,7 @@ final class PortAssigner {
     List<Edge> pairedEdges = new ArrayList<>();
     for (Link link : links) {
       unpairedEdges.stream()
-          .filter(edge ->
-              edge.findCapacityMbps() < 0 || edge.findCapacityMbps() == link.getCapacityMbps())
-          .filter(edge -> !edge.link.hasDelayUs() || edge.link.getDelayUs() == link.getDelayUs())
+          .filter(edge -> hasSameValues(edge, link))
           .findFirst()
           .ifPresent(edge -> {
             unpairedEdges.remove(edge);
@@ -135,6 +135,23 @@ final class PortAssigner {
           });
     }
     return pairedEdges;
+  }
+
+  private static boolean hasSameValues(Edge edge, Link link) {
+    return (edge.findCapacityMbps() < 0 || edge.findCapacityMbps() == link.getCapacityMbps())
+        && (!edge.link.hasDelayUs() || edge.link.getDelayUs() == link.getDelayUs());
+  }
+
+  /** Returns whether an edge has the values of another changed link than the one at its index. */
+  private static boolean isReordered(List<Edge> edges, List<Link> links) {
+    int[] changedIndexes =
+        IntStream.range(0, links.size())
+            .filter(index -> !hasSameValues(edges.get(index), links.get(index)))
+            .toArray();
+    return IntStream.of(changedIndexes)
+        .anyMatch(edgeIndex ->
+            IntStream.of(changedIndexes)
+                .anyMatch(linkIndex -> hasSameValues(edges.get(edgeIndex), links.get(linkIndex))));
   }
 
   private static boolean haveDifferentValues(List<Edge> edges) {

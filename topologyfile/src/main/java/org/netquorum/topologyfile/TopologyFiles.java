@@ -54,6 +54,7 @@ public final class TopologyFiles {
     }
     ImportSummary summary = new ImportSummary();
     Map<String, ImportedNode> nodes = NodeImporter.importNodes(graph, defaults, stored, summary);
+    NumberedNodes.requireKnownIdentity(graph, nodes, stored);
     Topology topology =
         Topology.newBuilder()
             .addAllNodes(nodes.values().stream().map(imported -> imported.node().build()).toList())

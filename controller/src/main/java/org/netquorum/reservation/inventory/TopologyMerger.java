@@ -18,6 +18,7 @@ import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.state.InventoryAttributeCodec;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.reservation.wire.StoredLinkAttributes;
 
 /** Validates a topology against the inventory, and computes the change that adds it. */
 public final class TopologyMerger {
@@ -60,6 +61,9 @@ public final class TopologyMerger {
     if (change.getRegionsCount() > 0) {
       checkRegionSpellings(merged, change, memberRegions);
     }
+    if (change.getLinkAttributesCount() > 0) {
+      checkRiskGroupSpellings(merged, change);
+    }
     checkAccessPorts(merged, change);
     return change;
   }
@@ -100,6 +104,26 @@ public final class TopologyMerger {
         throw Arguments.createError(
             "region \"%s\" of switch \"%s\" %s"
                 .formatted(change.getRegions(position), change.getSwitchIds(position), conflict));
+      }
+    }
+  }
+
+  /** Two spellings would be two groups, and both paths of a reservation could share the risk. */
+  private static void checkRiskGroupSpellings(Inventory merged, InventoryChange change) {
+    RegionNames groups =
+        new RegionNames(
+            IntStream.range(0, merged.getDirectedLinkCount() / 2)
+                .filter(index -> !merged.isLinkRemoved(2 * index))
+                .boxed()
+                .flatMap(index -> merged.getLinkAttributes(2 * index).riskGroups().stream()));
+    for (StoredLinkAttributes changed : change.getLinkAttributesList()) {
+      for (String name : changed.getRiskGroupsList()) {
+        String conflict = groups.describeConflict("risk group", name);
+        if (conflict != null) {
+          throw Arguments.createError(
+              "\"%s\" of the link %s %s"
+                  .formatted(name, describeLink(merged, 2 * changed.getLinkIndex()), conflict));
+        }
       }
     }
   }
