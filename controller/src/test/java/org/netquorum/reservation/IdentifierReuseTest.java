@@ -80,6 +80,23 @@ class IdentifierReuseTest {
     assertTrue(cluster.getState().getRecord(0).isConfirmed());
   }
 
+  /** Part of SECURITY-611: any IPv4 reservation can deliver this label to the next switch. */
+  @Test
+  void noReservationGetsTheLabelOfASnapHeader() throws IOException {
+    ByteString.Output backup = ByteString.newOutput();
+    cluster.getState().captureSnapshot().writeTo(backup);
+    restoreBackup(backup.toByteString(), 1);
+    int firstLabel = 1 << 19;
+    int snapLabel = 0xaaaa0;
+    reportLostLabels(
+        IntStream.range(firstLabel, 2 * firstLabel)
+            .filter(label -> label != snapLabel && label != snapLabel + 1)
+            .toArray());
+    ReservationRecord record =
+        cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record();
+    assertEquals(snapLabel + 1, record.bindingLabel());
+  }
+
   @Test
   void acceptedDisksAtVersion4KeepTheRulesOfRelease040() throws IOException {
     cluster.useFirstVersion();
