@@ -56,8 +56,8 @@ abstract class CompatibilityContract {
   /** By id: the revision at which a {@code DOWN} reservation of the release got its reason. */
   private final Map<String, JsonNode> migratedRevisions = new TreeMap<>();
 
-  /** By id: the first revision that the restored cluster returned. */
-  private final Map<String, JsonNode> restoredRevisions = new TreeMap<>();
+  /** By id: the first reply that the restored cluster returned. */
+  private final Map<String, JsonNode> restoredReservations = new TreeMap<>();
 
   CompatibilityContract(String version) {
     this.version = version;
@@ -149,7 +149,7 @@ abstract class CompatibilityContract {
     cluster.startControllers(List.of("c1"));
     cluster.waitUntilReady(List.of("c1"), token);
     waitUntilDownReasonsAreSet();
-    restoredRevisions.clear();
+    restoredReservations.clear();
     assertRestoredContentsMatch();
     assertLoadIsKept("c1", "load-before-backup.json");
     sendRetries();
@@ -225,13 +225,17 @@ abstract class CompatibilityContract {
     JsonNode contents = readMigratedContents();
     long recordedIndex = readFixture("status.json").get("applied_index").asLong();
     for (JsonNode reservation : getReply("c1", "reservations").findParents("state")) {
-      restoredRevisions.putIfAbsent(reservation.get("id").asText(), reservation.get("revision"));
+      restoredReservations.putIfAbsent(reservation.get("id").asText(), reservation);
     }
     for (JsonNode reservation : contents.findParents("state")) {
       String id = reservation.get("id").asText();
-      JsonNode revision = restoredRevisions.get(id);
+      JsonNode revision = restoredReservations.get(id).get("revision");
       assertTrue(revision.asLong() > recordedIndex, id + ": " + revision);
       ((ObjectNode) reservation).set("revision", revision);
+      if (reservation.has("changed_at")) {
+        ((ObjectNode) reservation)
+            .set("changed_at", restoredReservations.get(id).get("changed_at"));
+      }
       if (reservation.get("state").asText().equals("INSTALLED")) {
         ((ObjectNode) reservation).put("state", "COMMITTED");
       }
