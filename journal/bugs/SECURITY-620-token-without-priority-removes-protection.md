@@ -11,3 +11,8 @@
 **Test.** `PriorityGrantTest`.
 
 **Cost.** None.
+
+## A token of `default` used the endpoints of other tenants
+
+The tenant `default` was exempt from endpoints so that operators could reserve anywhere, which also exempted its application tokens. Now only an operator is exempt. Such a token gets what no tenant lists, like any tenant without endpoints, also when it raises a bandwidth.
+`EndpointIndex` answers that by switch, instead of a scan of all tenants. `TenantTest.reservationsStartAndEndOnlyAtTheTenantsEndpoints` covers it.

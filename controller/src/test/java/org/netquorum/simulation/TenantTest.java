@@ -170,6 +170,12 @@ class TenantTest extends ThreeRouteFixture {
         Reason.PERMISSION_DENIED, "port 12 of switch \"b\"", createMatching("r", 12, 12));
     reserve(createMatching("r", 12, 12).setDestination("x").build());
     useTenant(Grant.DEFAULT_TENANT);
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "port 10 of switch \"a\"", createMatching("r", 10, 13));
+    assertReserveRefused(
+        Reason.PERMISSION_DENIED, "whole switch \"a\"", createRequest("r", 1, 9000).toBuilder());
+    reserve(createMatching("own", 13, 13).setDestination("x").build());
+    deployment.setGrant(Grant.UNRESTRICTED);
     reserve(createRequest("r", 1, 9000));
   }
 

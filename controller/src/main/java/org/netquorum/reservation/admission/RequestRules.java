@@ -306,7 +306,7 @@ final class RequestRules {
     if (!hasValidEndpoints(demand)) {
       return Outcome.CONFLICT;
     }
-    Outcome tenantRefusal = tenantRules.checkCreation(demand, request.getBandwidthMbps());
+    Outcome tenantRefusal = tenantRules.checkCreation(request, demand);
     if (tenantRefusal != null) {
       return tenantRefusal;
     }
@@ -387,7 +387,7 @@ final class RequestRules {
       return Outcome.PRIORITY_DENIED;
     }
     Outcome tenantRefusal =
-        tenantRules.checkResize(stored.demand(), bandwidthMbps - stored.bandwidthMbps());
+        tenantRules.checkResize(request, stored.demand(), bandwidthMbps - stored.bandwidthMbps());
     if (tenantRefusal != null) {
       return tenantRefusal;
     }

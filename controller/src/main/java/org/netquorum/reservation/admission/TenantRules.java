@@ -40,29 +40,34 @@ record TenantRules(ReplicaState state) {
   }
 
   /** Returns the refusal of a new reservation, or null. */
-  @Nullable Outcome checkCreation(Demand demand, long bandwidthMbps) {
+  @Nullable Outcome checkCreation(Request request, Demand demand) {
     String tenant = demand.options().tenant();
     StoredTenant limits = getLimits(tenant);
-    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand, true) != null) {
+    if (hasDeniedEndpoint(request, demand)) {
       return Outcome.ENDPOINT_DENIED;
     }
     TenantIndex usage = state.getTenantIndex();
     return (limits.hasMaxReservations()
                 && usage.getReservationCount(tenant) >= limits.getMaxReservations())
-            || exceedsBandwidth(tenant, bandwidthMbps)
+            || exceedsBandwidth(tenant, request.getBandwidthMbps())
         ? Outcome.QUOTA_EXCEEDED
         : null;
   }
 
   /** Returns the refusal of a resize, or null. Changed limits refuse only a higher bandwidth. */
-  @Nullable Outcome checkResize(Demand demand, long addedMbps) {
+  @Nullable Outcome checkResize(Request request, Demand demand, long addedMbps) {
     if (addedMbps <= 0) {
       return null;
     }
-    if (state.getTenants().findDeniedEndpoint(state.getInventory(), demand, true) != null) {
+    if (hasDeniedEndpoint(request, demand)) {
       return Outcome.ENDPOINT_DENIED;
     }
     return exceedsBandwidth(demand.options().tenant(), addedMbps) ? Outcome.QUOTA_EXCEEDED : null;
+  }
+
+  private boolean hasDeniedEndpoint(Request request, Demand demand) {
+    boolean isOperator = !request.hasTenant();
+    return state.getTenants().findDeniedEndpoint(state.getInventory(), demand, isOperator) != null;
   }
 
   private boolean exceedsBandwidth(String tenant, long addedMbps) {
