@@ -40,6 +40,15 @@ groups:
           summary: 'Writes with a request_id and no fence will soon be refused'
   - name: netquorum-controllers
     rules:
+      # The second term finds a cluster while the controllers of another still answer.
+      - alert: NetquorumNoControllerAnswers
+        expr: >
+          absent(netquorum_ready)
+          or on () (max by (job) (up) == 0 and on (job) last_over_time(netquorum_ready[1d]))
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'Prometheus gets metrics from no controller; all are down, or refuse its token'
       - alert: NetquorumNoReadyController
         expr: max by (job) (netquorum_ready) == 0
         for: 30s

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The privileges and system programs that some tests need. */
@@ -24,12 +25,25 @@ public final class Prerequisites {
       missing.add("root");
     }
     for (String program : programs) {
-      if (Stream.of(System.getenv("PATH").split(":", -1))
-          .noneMatch(entry -> Files.isExecutable(Path.of(entry, program)))) {
+      if (findProgram(program).isEmpty()) {
         missing.add(program);
       }
     }
     requireNoneMissing(missing);
+  }
+
+  /** As {@link #requireRoot}, for a program that needs no privileges. Returns its file. */
+  public static Path requireProgram(String name) {
+    Optional<Path> program = findProgram(name);
+    requireNoneMissing(program.isPresent() ? List.of() : List.of(name));
+    return program.orElseThrow();
+  }
+
+  private static Optional<Path> findProgram(String name) {
+    return Stream.of(System.getenv("PATH").split(":", -1))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst();
   }
 
   /** As {@link #requireRoot}, for {@link #PYTHON} with grpcio and grpcio-tools. */
