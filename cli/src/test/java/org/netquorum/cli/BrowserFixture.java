@@ -1,17 +1,15 @@
 package org.netquorum.cli;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.sun.security.auth.module.UnixSystem;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.netquorum.operations.Prerequisites;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -25,21 +23,11 @@ public abstract class BrowserFixture {
 
   protected ChromeDriver browser;
 
-  private static Path findProgram(String name) {
-    Optional<Path> program =
-        Stream.of(System.getenv("PATH").split(":"))
-            .map(directory -> Path.of(directory, name))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(program.isPresent(), name + " is not on PATH");
-    return program.orElseThrow();
-  }
-
   @BeforeEach
   protected void startBrowser() {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(findProgram("chromium").toFile())
+            .setBinary(Prerequisites.requireProgram("chromium").toFile())
             .addArguments(
                 "--headless",
                 "--disable-gpu",
@@ -56,7 +44,7 @@ public abstract class BrowserFixture {
     browser =
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(findProgram("chromedriver").toFile())
+                .usingDriverExecutable(Prerequisites.requireProgram("chromedriver").toFile())
                 .build(),
             options);
   }
@@ -77,6 +65,44 @@ public abstract class BrowserFixture {
   protected String getText(String selector) {
     return (String)
         browser.executeScript("return document.querySelector(arguments[0]).textContent", selector);
+  }
+
+  protected void enterToken(String token) throws InterruptedException {
+    if (!browser.findElement(By.id("token")).isDisplayed()) {
+      clickButton("#token-change");
+    }
+    waitForReload(() -> browser.findElement(By.id("token")).sendKeys(token, Keys.ENTER));
+  }
+
+  /** Runs {@code trigger}, and waits until a new document has replaced the current one. */
+  protected void waitForReload(Runnable trigger) throws InterruptedException {
+    browser.executeScript("window.isOldDocument = true");
+    trigger.run();
+    while (!isNewDocumentLoaded()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private boolean isNewDocumentLoaded() {
+    try {
+      return Boolean.TRUE.equals(
+          browser.executeScript(
+              "return !window.isOldDocument && document.readyState === 'complete'"));
+    } catch (WebDriverException _) {
+      return false; // The navigation has interrupted the script.
+    }
+  }
+
+  protected void selectOption(String selectId, int index) {
+    browser.executeScript(
+        "const select = document.getElementById(arguments[0]); select.selectedIndex = arguments[1]; select.dispatchEvent(new Event('change'))",
+        selectId,
+        index);
+  }
+
+  protected void assertNoScriptErrors() {
+    String log = browser.manage().logs().get("browser").getAll().toString();
+    assertFalse(log.contains("Uncaught") || log.contains("Content Security"), log);
   }
 
   protected void showReservation(String id) {

@@ -8,6 +8,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,6 +26,7 @@ import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.LinkBooking;
+import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.ListLinksRequest;
 import org.netquorum.api.ListLinksResponse;
 import org.netquorum.api.ListReservationsRequest;
@@ -57,6 +59,9 @@ final class StubServices {
   volatile Topology inventory =
       Topology.newBuilder().addNodes(Node.newBuilder().setId(MARKUP).setRegion(MARKUP)).build();
 
+  /** Replies that replace the fixed ones, by their request; null selects the fixed one. */
+  volatile Function<Object, Object> replyOverride = _ -> null;
+
   /** The reasons with which the next drain calls fail. */
   final Queue<Reason> drainFailures = new ConcurrentLinkedQueue<>();
 
@@ -77,6 +82,9 @@ final class StubServices {
                 request -> Quorum.newBuilder().setClass_(request.getClass_()).build()),
             bindMethod(InventoryServiceGrpc.getListLinksMethod(), this::listLinks),
             bindMethod(InventoryServiceGrpc.getGetInventoryMethod(), _ -> inventory),
+            bindMethod(
+                InventoryServiceGrpc.getListDrainsMethod(),
+                _ -> ListDrainsResponse.getDefaultInstance()),
             bindMethod(EventServiceGrpc.getListEventsMethod(), _ -> createEvents()),
             bindMethod(EventServiceGrpc.getGetHistoryMethod(), this::readHistory),
             bindMethod(
@@ -112,7 +120,13 @@ final class StubServices {
     return server;
   }
 
-  private <Q, R> BindableService bindMethod(MethodDescriptor<Q, R> method, Function<Q, R> handler) {
+  @SuppressWarnings("unchecked")
+  private <Q, R> BindableService bindMethod(
+      MethodDescriptor<Q, R> method, Function<Q, R> fixedHandler) {
+    Function<Q, R> handler =
+        request ->
+            Objects.requireNonNullElseGet(
+                (R) replyOverride.apply(request), () -> fixedHandler.apply(request));
     return () ->
         ServerServiceDefinition.builder(method.getServiceName())
             .addMethod(

@@ -46,7 +46,7 @@ class WebPageTest extends BrowserFixture {
       assertEquals(48, countElements(".controller"));
       assertEquals(1, countElements(".controller.bad"));
       assertEquals(8, countElements("#quorum-charts .series"));
-      assertEquals(8, countElements("#reservations button"));
+      assertEquals(8, countElements("#reservations td button"));
 
       clickButton("button[value=r3]");
       waitForText("path", "via-r3");
@@ -250,20 +250,18 @@ class WebPageTest extends BrowserFixture {
       browser.get("https://127.0.0.1:" + server.getPort());
       waitForText("token-form", "needs a token");
       assertEquals(List.of(), services.requests);
-      browser.findElement(By.id("token")).sendKeys("\u201csecret\u201d", Keys.ENTER);
-      browser.navigate().refresh();
+      enterToken("\u201csecret\u201d");
       waitForText("readiness", "no status");
       assertTrue(browser.findElement(By.id("token-form")).isDisplayed());
 
       // Without a majority, a controller cannot tell whether an unknown token is wrong.
       services.hasQuorum = false;
-      browser.findElement(By.id("token")).sendKeys("mistyped", Keys.ENTER);
-      browser.navigate().refresh();
+      enterToken("mistyped");
       waitForText("status", "NO_QUORUM");
       assertTrue(browser.findElement(By.id("token-form")).isDisplayed());
 
       services.hasQuorum = true;
-      browser.findElement(By.id("token")).sendKeys("secret", Keys.ENTER);
+      enterToken("secret");
       waitForText("regions", "c20 leader");
       assertFalse(browser.findElement(By.id("token-form")).isDisplayed());
     }

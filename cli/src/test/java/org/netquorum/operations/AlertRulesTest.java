@@ -35,7 +35,8 @@ class AlertRulesTest {
       """;
 
   @Test
-  void criticalAlertFiresOnlyWhenNoControllerOfAClusterAnswers(@TempDir Path directory) throws Exception {
+  void criticalAlertFiresOnlyWhenNoControllerOfAClusterAnswers(@TempDir Path directory)
+      throws Exception {
     Path program = Prerequisites.requireProgram("promtool");
     Files.copy(
         Path.of(System.getProperty("netquorum.home"), "distribution/alerts.yml"),

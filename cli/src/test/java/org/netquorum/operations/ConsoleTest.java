@@ -17,13 +17,13 @@ import org.netquorum.api.Protection;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.ReservationState;
+import org.netquorum.api.RevokeTokenRequest;
 import org.netquorum.api.Tenant;
 import org.netquorum.api.Topology;
 import org.netquorum.cli.BrowserFixture;
 import org.netquorum.client.NetquorumClient;
 import org.netquorum.local.TestMembers;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Keys;
 
 /** An operator follows a failure in the web page of a running cluster. */
 @Tag("cluster")
@@ -50,7 +50,7 @@ class ConsoleTest extends BrowserFixture {
         clickMap("edge.failed");
       }
       waitForText("impact", "urgent down (no path) DOWN (NO_PATH)");
-      waitForText("impact", "protected promoted INSTALLED");
+      waitForText("impact", "protected promoted INSTALLED, UNPROTECTED");
       waitForText("impact", MARKUP_ID + " moved INSTALLED");
       String downLinks = cluster.runCommand("links", "--down").assertSuccess();
       assertEquals(3, downLinks.lines().count(), downLinks);
@@ -66,20 +66,17 @@ class ConsoleTest extends BrowserFixture {
       assertEquals(0, countElements("img"));
 
       clickButton("#impact-down");
-      while (getText("#impact").contains("promoted")) {
-        Thread.sleep(50);
-      }
-      assertTrue(getText("#impact").contains("urgent"));
+      waitForText("impact-table", "urgent");
+      assertFalse(getText("#impact").contains("promoted"));
 
       cluster.client.removeSwitch(RemoveSwitchRequest.newBuilder().setId("e").build());
       waitForMapLabels("node", "a", "b", "c", "d");
-      String log = browser.manage().logs().get("browser").getAll().toString();
-      assertFalse(log.contains("Uncaught") || log.contains("Content Security"), log);
+      assertNoScriptErrors();
     }
   }
 
   @Test
-  void tenantSeesNoHealthThatItsStatusOmits(@TempDir Path directory) throws Exception {
+  void pageShowsOnlyWhatItsCurrentTokenMayRead(@TempDir Path directory) throws Exception {
     try (SecuredCluster cluster =
         new SecuredCluster(directory, TestMembers.createMembers(1, "east"))) {
       cluster.startControllers(List.of("c1"));
@@ -97,30 +94,97 @@ class ConsoleTest extends BrowserFixture {
               .setMatch(Match.newBuilder().setInPort(10).setEgressPort(11))
               .setWaitFor(ReservationState.COMMITTED)
               .build());
-      String secret =
-          cluster
-              .runCommand(
-                  "c1",
-                  cluster.operatorToken,
-                  "token",
-                  "create",
-                  "red",
-                  "--role=reader",
-                  "--tenant=red")
-              .assertSuccess()
-              .strip();
+      operator.putTenant(Tenant.newBuilder().setName("blue").build());
+      String redSecret = createReaderToken(cluster, "red");
 
       browser.get(cluster.getUrl("c1").toString());
       waitForText("token-form", "needs a token");
-      browser.findElement(By.id("token")).sendKeys(secret, Keys.ENTER);
+      enterToken(cluster.operatorToken);
+      waitForText("path", "Mbit/s from a to a");
+      waitForText("events", "tenant added");
+      waitForMapLabels("node", "a");
+
+      enterToken(redSecret);
       waitForText("reservations", "service");
+      waitForText("events", "reserved service");
+      waitForText("path", "Mbit/s from a to a");
       waitForText("identity", "seen from c1");
       assertEquals("ready, problems unknown", getText("#readiness"));
       assertFalse(getText("#identity").contains("term"));
       assertEquals(0, countElements(".good, .controller, #totals *"));
-      String script =
-          "import('./api.js').then(api => api.fetchWithFaults('v1/reservations', new AbortController().signal)).then(([, areFaultsKnown]) => arguments[0](areFaultsKnown))";
-      assertEquals(false, browser.executeAsyncScript(script));
+      assertEquals(List.of(), listMapLabels("node"));
+      assertFalse(
+          getText("body").matches("(?s).*(tenant added|faults unknown|PERMISSION_DENIED).*"));
+      clickButton("#path .hops button");
+      waitForText("remaining-table", "service");
+
+      waitForReload(() ->
+          operator.revokeToken(RevokeTokenRequest.newBuilder().setName("red-reader").build()));
+      waitForText("status", "UNAUTHENTICATED");
+      assertFalse(getText("body").contains("service"));
+      assertEquals("", browser.findElement(By.id("reservation-id")).getDomProperty("value"));
+
+      enterToken(createReaderToken(cluster, "blue"));
+      waitForText(
+          "reservations", "None.\nThis token lists only the reservations of the tenant blue.");
+      assertFalse(getText("body").contains("service"));
+
+      enterToken(createReaderToken(cluster, "default"));
+      waitForText("totals", "Reservations of all tenants\n1");
+      waitForText("reservations", "only the reservations of the tenant default.");
+
+      waitForReload(() -> clickButton("#token-removal"));
+      waitForText("status", "UNAUTHENTICATED");
+      assertEquals(0, countElements("#totals *"));
+      assertEquals(0L, browser.executeScript("return sessionStorage.length"));
+      assertNoScriptErrors();
+    }
+  }
+
+  private static String createReaderToken(SecuredCluster cluster, String tenant) throws Exception {
+    return cluster
+        .runCommand(
+            "c1",
+            cluster.operatorToken,
+            "token",
+            "create",
+            tenant + "-reader",
+            "--role=reader",
+            "--tenant=" + tenant)
+        .assertSuccess()
+        .strip();
+  }
+
+  @Test
+  void failureListsItsOwnReservationsAndTheVictimsOfTheirRestorations(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.client.reserve(createRequest("earlier").build());
+      browser.get(cluster.getUrl("c1").toString());
+      cluster.runCommand("local", "network", "down", "b", "2").assertSuccess();
+      waitForText("events", "1 moved, 0 down");
+      cluster.client.release(ReleaseRequest.newBuilder().setId("earlier").build());
+      cluster.runCommand("local", "network", "up", "b", "2").assertSuccess();
+      // Hits within 10 s belong to one failure.
+      Thread.sleep(10_500);
+      cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
+      cluster.client.reserve(
+          createRequest("urgent").setPriority(0).setBandwidthMbps(600_000).build());
+      cluster.client.reserve(
+          createRequest("victim").setPriority(7).setBandwidthMbps(600_000).build());
+      cluster.runCommand("local", "network", "down", "b", "2").assertSuccess();
+      while (countElements("#events .kind.bad") < 2) {
+        Thread.sleep(50);
+      }
+
+      clickButton("#events tr:nth-child(2) button");
+      waitForText("impact-table", "urgent");
+      waitForText("preemption-table", "victim down (preempted)");
+      assertFalse(getText("#impact").contains("earlier"));
+      clickButton("#events tr:nth-child(3) button");
+      waitForText("impact-table", "earlier moved released");
+      assertFalse(getText("#impact-table").contains("urgent"));
+      assertNoScriptErrors();
     }
   }
 }

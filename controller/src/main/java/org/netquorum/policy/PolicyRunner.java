@@ -375,7 +375,7 @@ public final class PolicyRunner {
       QuorumSetting setting = administration.getQuorum(stateClass);
       boolean local = !stateClass.isStrong() && setting.adaptive();
       if (!caughtUp && !setting.equals(replayedSettings.put(stateClass, setting))) {
-        history.discardLoggedSettings(stateClass);
+        history.discardLoggedSettings(stateClass, /* isPinned= */ !setting.adaptive());
       } else if (caughtUp && local && !history.getCurrent(stateClass).getAdaptive()) {
         // A membership change deletes the setting of a weak class, with its reason.
         String cause = setting.reason().isEmpty() ? "membership change" : setting.reason();

@@ -56,11 +56,14 @@ final class QuorumHistory {
     return true;
   }
 
-  /** Removes the entries of {@code stateClass} that came from the log, during its replay. */
-  void discardLoggedSettings(StateClass stateClass) {
+  /**
+   * Removes the entries of {@code stateClass} that came from the log, during its replay. If the log
+   * pins the class, it also removes this controller's own choices, which the pin had preceded.
+   */
+  void discardLoggedSettings(StateClass stateClass, boolean isPinned) {
     entries.removeIf(entry ->
         entry.getClass_().equals(stateClass.getApiName())
-            && (stateClass.isStrong() || !entry.getAdaptive()));
+            && (isPinned || stateClass.isStrong() || !entry.getAdaptive()));
     // Makes recordSetting list the next setting, even if it equals the discarded one.
     currentByClass.computeIfPresent(
         stateClass,

@@ -1,35 +1,26 @@
 // Reads the HTTP API of the controller that served this page.
-import { getElement } from "./elements.js";
+import { recordResponse, token } from "./token.js";
 
 export const MAX_VIEW_AGE_MILLIS = 500;
 const REQUEST_TIMEOUT_MILLIS = 7000;
 
-let acceptedToken = null;
+// What the token may read does not change, so any status tells it.
+let firstStatus = null;
 
 // Replaces the browser's own text for a refused, cut or timed-out request, or a proxy's error page.
 function throwNoAnswer() {
   throw new Error("The controller that serves this page does not answer");
 }
 
-// The form stays available until the controller has accepted the stored token.
 export async function fetchJson(path, signal, timeoutMillis = REQUEST_TIMEOUT_MILLIS) {
-  const token = sessionStorage.getItem("token");
-  let response;
-  try {
-    if (token && !/^[ -~]+$/.test(token)) {
-      throw new Error("the token has a character outside printable ASCII, such as a curly quote");
-    }
-    response = await fetch(path, {
-      headers: token ? { Authorization: `Bearer ${token}` } : {},
-      signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMillis)]),
-    }).catch(throwNoAnswer);
-  } finally {
-    if (!signal.aborted) {
-      const isRefused = response?.status === 401;
-      acceptedToken = response?.ok ? token : isRefused ? null : acceptedToken;
-      getElement("token-form").hidden = !isRefused && token === acceptedToken;
-    }
+  if (token && !/^[ -~]+$/.test(token)) {
+    throw new Error("the token has a character outside printable ASCII, such as a curly quote");
   }
+  const response = await fetch(path, {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.any([signal, AbortSignal.timeout(timeoutMillis)]),
+  }).catch(throwNoAnswer);
+  recordResponse(response.status);
   const body = await response.json().catch(throwNoAnswer);
   signal.throwIfAborted();
   if (!response.ok) {
@@ -38,12 +29,15 @@ export async function fetchJson(path, signal, timeoutMillis = REQUEST_TIMEOUT_MI
   return body;
 }
 
-// A reply omits the faults of stale switches, and unreachable switches if its controller is not
-// ready. The status section can be a poll interval older than the reply, so it cannot decide that.
-// The status of a named tenant has no view age.
-export async function fetchWithFaults(path, signal) {
-  const [body, status] = await Promise.all([fetchJson(path, signal), fetchJson("v1/status", signal)]);
-  return [body, status.ready && !status.readiness_only && status.view_age_ms < MAX_VIEW_AGE_MILLIS, status];
+// The status section can be a poll interval older than a reply, so it cannot tell what that omits.
+export function fetchWithStatus(path, signal, fetchBody = fetchJson) {
+  return Promise.all([fetchBody(path, signal), fetchJson("v1/status", signal)]);
+}
+
+// Returns false for the token of a named tenant.
+export async function canReadNetwork(signal) {
+  firstStatus ??= await fetchJson("v1/status", signal);
+  return !firstStatus.readiness_only;
 }
 
 // Returns null for NOT_FOUND.

@@ -22,7 +22,7 @@ function createTotal(label, value, detail) {
 }
 
 function createControllerRow(controller, leader) {
-  const detail = !controller.alive ? "down"
+  const detail = !controller.alive ? "unreachable"
     : !controller.confirmed ? "unconfirmed"
     : (controller.drained ? "drained, " : controller.degraded_reason ? "degraded, " : "") + formatNumber(controller.owned_switch_count);
   return createElement("div", {
@@ -58,10 +58,12 @@ export async function updateStatus(signal) {
   getElement("problems").replaceChildren(...status.problems.map((text) => createElement("li", {}, text)));
   getElement("totals").style.visibility = status.caught_up ? "" : "hidden";
   getElement("totals").replaceChildren(
-    createTotal("Reservations", formatNumber(status.reservation_count),
-      `${formatNumber(status.down_reservation_count)} down, ${formatNumber(status.pending_reservation_count)} pending`),
-    createTotal("Switches", formatNumber(status.switch_count), `${formatNumber(status.owned_switch_count)} owned`),
-    createTotal("Links", formatNumber(status.link_count), `${formatNumber(status.fresh_link_count)} fresh`),
+    createTotal(status.caller_tenant ? "Reservations of all tenants" : "Reservations", formatNumber(status.reservation_count),
+      `${formatNumber(status.down_reservation_count)} down, ${formatNumber(status.pending_reservation_count)} pending, ${formatNumber(status.unprotected_reservation_count)} unprotected`),
+    createTotal("Switches", formatNumber(status.switch_count),
+      `${formatNumber(status.owned_switch_count)} owned, ${formatNumber(status.unreachable_switch_count)} unreachable`),
+    createTotal("Links", formatNumber(status.link_count),
+      `${formatNumber(status.fresh_link_count)} fresh, ${formatNumber(status.down_link_count)} down`),
     createElement("div", { class: "age" },
       createTotal("View age", `${formatNumber(Math.round(status.view_age_ms))} ms`, `limit ${MAX_VIEW_AGE_MILLIS} ms`),
       createStepChart({

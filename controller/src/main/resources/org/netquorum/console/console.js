@@ -1,12 +1,15 @@
 // Connects the sections of the page to each other and to the user's input.
+import { canReadNetwork } from "./api.js";
 import { setReadiness, updateQuorums, updateStatus } from "./cluster.js";
 import { getElement } from "./elements.js";
 import { updateEvents } from "./events.js";
-import { selectElement, selectFirstPage, selectPage, updateImpact } from "./impact.js";
+import { selectElement, selectFirstPages, selectLink, selectSwitch, updateImpact } from "./impact.js";
 import { updateFailures, updateLinks } from "./links.js";
-import { showAncestor, showElement, showSwitch, startMap, updateMap } from "./map.js";
-import { addSection, refreshPage, restartSection } from "./polling.js";
-import { selectReservation, updatePath, updateReservations } from "./reservations.js";
+import { findSwitch, showAncestor, showElement, showSwitch, startMap, updateMap } from "./map.js";
+import { showPage } from "./pager.js";
+import { addSection, refreshPage } from "./polling.js";
+import { restartReservations, selectReservation, updatePath, updateReservations } from "./reservations.js";
+import { replaceToken } from "./token.js";
 
 // By the data-action of a button; each gets its value.
 const ACTIONS = {
@@ -18,9 +21,14 @@ const ACTIONS = {
     showElement(JSON.parse(json));
     selectElement(JSON.parse(json));
   },
-  switch: showSwitch,
+  switch: (id) => showSwitch(id) || selectSwitch(id),
   ancestor: showAncestor,
-  page: selectPage,
+  page: showPage,
+  "token-change"() {
+    getElement("token-form").hidden = !getElement("token-form").hidden;
+    getElement("token").focus();
+  },
+  "token-removal": () => replaceToken(null),
 };
 
 function handleSubmit(formId, inputId, handler) {
@@ -31,22 +39,22 @@ function handleSubmit(formId, inputId, handler) {
 }
 
 addSection("status", updateStatus, () => setReadiness("no status", "bad"));
-Object.entries({
-  map: updateMap, path: updatePath, failures: updateFailures, events: updateEvents, impact: updateImpact,
-  quorums: updateQuorums, links: updateLinks, reservations: updateReservations,
-}).forEach(([id, update]) => addSection(id, update));
+Object.entries({ path: updatePath, events: updateEvents, impact: updateImpact, reservations: updateReservations })
+  .forEach(([id, update]) => addSection(id, update));
+Object.entries({ map: updateMap, failures: updateFailures, quorums: updateQuorums, links: updateLinks })
+  .forEach(([id, update]) => addSection(id, async (signal) => {
+    getElement(id).hidden = !await canReadNetwork(signal);
+    if (!getElement(id).hidden) {
+      await update(signal);
+    }
+  }));
 
 document.addEventListener("click", ({ target }) => ACTIONS[target.dataset.action]?.(target.value));
 handleSubmit("path-form", "reservation-id", (input) => selectReservation(input.value));
-handleSubmit("switch-form", "switch-id", (input) => {
-  getElement("map-note").textContent = showSwitch(input.value) ? "" : `The map has no switch "${input.value}".`;
-});
-handleSubmit("token-form", "token", (input) => {
-  sessionStorage.setItem("token", input.value.trim());
-  input.value = "";
-  refreshPage();
-});
-getElement("reservation-state").addEventListener("change", () => restartSection("reservations"));
-getElement("impact-down").addEventListener("change", selectFirstPage);
-startMap(selectElement);
+handleSubmit("switch-form", "switch-id", (input) => findSwitch(input.value));
+handleSubmit("token-form", "token", (input) => replaceToken(input.value.trim()));
+getElement("reservation-state").addEventListener("change", restartReservations);
+getElement("impact-down").addEventListener("change", selectFirstPages);
+getElement("impact-links").addEventListener("change", ({ target }) => selectLink(target.selectedIndex));
+startMap({ onSwitch: selectSwitch, onLink: selectLink });
 refreshPage();

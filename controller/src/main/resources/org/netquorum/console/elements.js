@@ -34,9 +34,9 @@ export function updateChildren(id, ...children) {
   [...container.childNodes].forEach((old, index) => old.isEqualNode(children[index]) || old.replaceWith(children[index]));
 }
 
-export function createTable(headings, rows) {
+export function createTable(headings, rows, emptyText = "None.") {
   if (rows.length === 0) {
-    return createElement("p", { class: "muted" }, "None.");
+    return createElement("p", { class: "muted" }, emptyText);
   }
   const createRow = (tag, cells) =>
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));

@@ -1,21 +1,27 @@
 // Tables of events, and the section with those of links, switches, drains and tokens.
-import { fetchJson, formatPath } from "./api.js";
-import { createAction, createElement, createRowNote, createTable, formatLink, formatNumber, formatTime, updateChildren } from "./elements.js";
+import { canReadNetwork, fetchJson, formatPath } from "./api.js";
+import { createAction, createElement, createTable, formatLink, formatNumber, formatTime, getElement, updateChildren } from "./elements.js";
+import { FAILURE_CAUSES } from "./hits.js";
+import { Pager } from "./pager.js";
 
 const ROW_COUNT = 12;
 
 // By the kind of an event: the cause of the reservations' events that follow from it.
 const RESULTING_CAUSES = { DRAIN_STARTED: "DRAIN", LINK_REMOVED: "INVENTORY_CHANGE", SWITCH_REMOVED: "INVENTORY_CHANGE", LINK_CHANGED: "INVENTORY_CHANGE" };
 
-const formatName = (name) => name.toLowerCase().replaceAll("_", " ");
+const eventPager = new Pager("events", "Newer", "Older");
 
-// Returns a button that lists the reservations that left a link or, with port 0, a switch.
-export function createImpactAction(switchId, port, label, cause = "LINK_DOWN") {
-  return createAction("impact", JSON.stringify({ switchId, port, label, cause }), label);
+export const formatName = (name) => name.toLowerCase().replaceAll("_", " ");
+
+// Returns a button that lists the reservations that left a link or, with port 0, a switch: for cause,
+// by default for any failure. failure is a LINK_FAILED event that narrows the list.
+function createImpactAction(switchId, port, label, cause, failure) {
+  const causes = cause && (failure || !FAILURE_CAUSES.includes(cause)) ? [cause] : undefined;
+  return createAction("impact", JSON.stringify({ switchId, port, label, causes, failure }), label);
 }
 
-export function createLinkAction(link, cause) {
-  return createImpactAction(link.source, link.source_port, formatLink(link), cause);
+export function createLinkAction(link, cause, failure) {
+  return createImpactAction(link.source, link.source_port, formatLink(link), cause, failure);
 }
 
 export function createTime(event) {
@@ -24,12 +30,16 @@ export function createTime(event) {
 
 export function createKind(event) {
   const reason = event.kind === "DOWN" ? ` (${formatName(event.down_reason)})` : "";
-  return createElement("span", { class: ["DOWN", "LINK_FAILED"].includes(event.kind) ? "kind bad" : "kind" }, formatName(event.kind) + reason);
+  const hasLostStandby = event.kind === "STANDBY_CHANGED" && event.new_standby_path.length === 0 && event.cause !== "REQUEST";
+  return createElement("span", { class: hasLostStandby || ["DOWN", "LINK_FAILED"].includes(event.kind) ? "kind bad" : "kind" },
+    hasLostStandby ? "standby lost" : formatName(event.kind) + reason);
 }
 
 function createSubject(event) {
-  const cause = event.kind === "LINK_FAILED" ? event.cause : RESULTING_CAUSES[event.kind];
-  return event.link ? createLinkAction(event.link, cause)
+  const failure = event.kind === "LINK_FAILED" ? { number: event.number, time: event.time, cause: event.cause } : undefined;
+  const cause = failure?.cause ?? RESULTING_CAUSES[event.kind];
+  return event.reservation_id ? createAction("reservation", event.reservation_id, event.reservation_id)
+    : event.link ? createLinkAction(event.link, cause, failure)
     : event.switch ? createImpactAction(event.switch, event.port, event.switch + (event.port ? `:${event.port}` : ""), cause)
     : event.token || event.tenant;
 }
@@ -52,15 +62,22 @@ export function createDiscardNote({ discarded_until: time }) {
 }
 
 // The page has its newest event first.
-export function createEventTable(page, hasSubjects) {
-  const isComplete = page.next_page_token === "";
+export function createEventTable(page, pager, hasSubjects) {
   return [
     createTable(["Time", "Event", ...hasSubjects ? ["Subject"] : [], "Actor", "Details"], page.events.map((event) =>
-      [createTime(event), createKind(event), ...hasSubjects ? [createSubject(event)] : [], event.actor, createDetails(event)])),
-    ...isComplete ? createDiscardNote(page) : createRowNote("latest", page.events.length, null, false)];
+      [createTime(event), createKind(event), ...hasSubjects ? [createSubject(event)] : [], event.actor, createDetails(event)]),
+    pager.describeEmptyPage(page.next_page_token)),
+    pager.createButtons(page.next_page_token),
+    ...page.next_page_token ? [] : createDiscardNote(page)];
 }
 
+// A named tenant has only the events of its reservations.
 export async function updateEvents(signal) {
-  const page = await fetchJson(formatPath("events", { omit_reservations: true, newest_first: true, page_size: ROW_COUNT }), signal);
-  updateChildren("event-table", ...createEventTable(page, true));
+  const omitsReservations = await canReadNetwork(signal);
+  const page = await fetchJson(formatPath("events",
+    { omit_reservations: omitsReservations, newest_first: true, page_size: ROW_COUNT, page_token: eventPager.token }), signal);
+  if (!omitsReservations) {
+    getElement("events-heading").textContent = "Changes of this tenant's reservations";
+  }
+  updateChildren("event-table", ...createEventTable(page, eventPager, true));
 }

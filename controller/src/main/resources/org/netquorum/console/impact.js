@@ -1,89 +1,88 @@
 // The reservations that left the selected link or switch, what became of each, and those still on it.
-import { fetchIfPresent, fetchJson, fetchWithFaults, formatPath } from "./api.js";
-import { createAction, createElement, createRowNote, createTable, getElement, updateChildren } from "./elements.js";
-import { createDiscardNote, createKind, createLinkAction, createTime } from "./events.js";
+import { fetchIfPresent, fetchWithStatus, formatPath } from "./api.js";
+import { createElement, createTable, formatLink, formatTime, getElement, updateChildren } from "./elements.js";
+import { createDiscardNote, createKind, createLinkAction, createTime, formatName } from "./events.js";
+import { FAILURE_CAUSES, fetchHits, fetchPreemptions, isLinkOfElement } from "./hits.js";
+import { Pager } from "./pager.js";
 import { restartSection } from "./polling.js";
 import { createReservationAction, createReservationTable, createState } from "./reservations.js";
 
 const ROW_COUNT = 10;
-const REMAINING_ROW_COUNT = 5;
-const EVENT_PAGE_SIZE = 100;
-const MAX_REQUEST_COUNT = 10;
-const HEADINGS = { LINK_DOWN: "Hit by failures", LINK_SUSPECT: "Moved because of lost probes", SWITCH_FAULT: "Hit by switch faults", DRAIN: "Moved by drains" };
+const SHORT_ROW_COUNT = 5;
+const HEADINGS = { DRAIN: "Moved by drains", INVENTORY_CHANGE: "Changed by the operator" };
 
-// {switchId, port, label, cause}; port 0 selects the whole switch.
+// {switchId, port, label, causes, failure}; port 0 selects the whole switch. failure is optional, and
+// has the number, time and cause of one LINK_FAILED event.
 let selection = null;
-// The page token of the shown page, after those of the newer pages.
-let pageTokens = [""];
-
-// The API also selects the events that moved a path onto the element.
-function wasOnElement(event, { switchId, port }) {
-  return [...event.old_path, ...event.old_standby_path].some((hop) =>
-    hop.switch === switchId && (port === 0 || hop.in_port === port || hop.out_port === port));
-}
+// The links between the same two elements of the map as the selected one.
+let bundleLinks = [];
+const hitPager = new Pager("impact", "Newer", "Older");
+const preemptionPager = new Pager("impact", "Newer", "Older");
+const remainingPager = new Pager("impact");
 
 // A path leaves all of its links, whichever of them has failed.
 function createResult(event) {
-  const { link } = event;
-  const isSelected = (switchId, port) => switchId === selection.switchId && [0, port].includes(selection.port);
-  const hasOtherCause = link && !isSelected(link.source, link.source_port) && !isSelected(link.target, link.target_port);
-  return createElement("span", {}, createKind(event), ...hasOtherCause ? [" because of ", createLinkAction(link, event.cause)] : []);
+  const { link, cause } = event;
+  return createElement("span", {}, createKind(event),
+    ...link && !isLinkOfElement(link, selection) ? [" because of ", createLinkAction(link, cause)] : [],
+    cause !== "LINK_DOWN" && FAILURE_CAUSES.includes(cause) ? `, ${formatName(cause)}` : "");
 }
 
-async function fetchHitEvents(signal) {
-  const { switchId, port, cause } = selection;
-  const events = [];
-  let page = { next_page_token: pageTokens.at(-1) };
-  for (let count = 0; count === 0 || (count < MAX_REQUEST_COUNT && page.next_page_token !== "" && events.length <= ROW_COUNT); count++) {
-    page = await fetchJson(formatPath("events",
-      { switch: switchId, port, cause, ...getElement("impact-down").checked && { kind: "DOWN" }, newest_first: true, page_size: EVENT_PAGE_SIZE, page_token: page.next_page_token }), signal);
-    events.push(...page.events.filter((event) => wasOnElement(event, selection)));
-  }
-  // A page token is the number of the first event of its page.
-  return { ...page, events: events.slice(0, ROW_COUNT), next_page_token: String(events[ROW_COUNT]?.number ?? page.next_page_token) };
+async function createHitTable(heading, page, pager, status, signal) {
+  const reservations = await Promise.all(page.events.map((event) => fetchIfPresent(formatPath("reservations/", { id: event.reservation_id }), signal)));
+  return [
+    createElement("h3", {}, heading),
+    createTable(["Time", "Reservation", "Result", "State now"], page.events.map((event, index) => [
+      createTime(event), createReservationAction(event.reservation_id), createResult(event),
+      reservations[index] ? createState(reservations[index], status) : "released"]), pager.describeEmptyPage(page.next_page_token)),
+    pager.createButtons(page.next_page_token),
+    ...page.next_page_token ? [] : createDiscardNote(page)];
 }
 
 export async function updateImpact(signal) {
   if (selection === null) {
     return;
   }
-  const { switchId, port, cause } = selection;
-  const [page, [remaining, areFaultsKnown]] = await Promise.all([
-    fetchHitEvents(signal),
-    fetchWithFaults(formatPath("reservations", { switch: switchId, port, page_size: REMAINING_ROW_COUNT }), signal)
-      // A removed switch keeps its events.
-      .catch((error) => error.reason === "NOT_FOUND" ? [{ reservations: [], next_page_token: "" }, false] : Promise.reject(error))]);
-  const reservations = await Promise.all(page.events.map((event) => fetchIfPresent(formatPath("reservations/", { id: event.reservation_id }), signal)));
+  const { switchId, port, causes, failure } = selection;
+  const filter = getElement("impact-down").checked ? { kind: "DOWN" } : {};
+  const [hits, preemptions, [remaining, status]] = await Promise.all([
+    fetchHits(selection, filter, hitPager.token, ROW_COUNT, signal),
+    fetchPreemptions(selection, filter, preemptionPager.token, SHORT_ROW_COUNT, signal),
+    // A removed switch keeps its events.
+    fetchWithStatus(formatPath("reservations", { switch: switchId, port, page_size: SHORT_ROW_COUNT, page_token: remainingPager.token }), signal, fetchIfPresent)]);
+  const heading = failure ? `Hit by the failure at ${formatTime(failure.time)}` : HEADINGS[causes[0]] ?? "Hit by failures or preemptions";
+  const [hitTable, preemptionTable] = await Promise.all([
+    createHitTable(heading, hits, hitPager, status, signal),
+    preemptions.events.length === 0 && preemptionPager.isFirstPage ? []
+      : createHitTable(`Preempted anywhere around the time of ${failure ? "this" : "its latest"} failure`, preemptions, preemptionPager, status, signal)]);
   signal.throwIfAborted();
-  updateChildren("impact-table",
-    createElement("h3", {}, HEADINGS[cause] ?? "Changed by the operator"),
-    createTable(["Time", "Reservation", "Result", "State now"], page.events.map((event, index) => [
-      createTime(event), createReservationAction(event.reservation_id), createResult(event),
-      reservations[index] ? createState(reservations[index], areFaultsKnown) : "released"])),
-    createElement("p", { class: "pager" },
-      pageTokens.length > 1 ? createAction("page", "", "Newer") : "",
-      page.next_page_token ? createAction("page", page.next_page_token, "Older") : ""),
-    ...page.next_page_token ? [] : createDiscardNote(page));
-  updateChildren("remaining-table", createElement("h3", {}, "On it now"), createReservationTable(remaining.reservations, areFaultsKnown),
-    ...createRowNote("first", REMAINING_ROW_COUNT, null, remaining.next_page_token === ""));
+  updateChildren("impact-table", ...hitTable);
+  updateChildren("preemption-table", ...preemptionTable);
+  updateChildren("remaining-table", createElement("h3", {}, "On it now"),
+    ...createReservationTable(remaining ?? { reservations: [] }, remainingPager, status));
 }
 
-export function selectFirstPage() {
-  pageTokens = [""];
-  restartSection("impact");
+export function selectFirstPages() {
+  [hitPager, preemptionPager, remainingPager].forEach((pager) => pager.selectPage());
+  if (selection !== null) {
+    restartSection("impact");
+  }
 }
 
-export function selectElement(element) {
-  selection = element;
+export function selectElement(element, links = []) {
+  selection = { causes: FAILURE_CAUSES, ...element };
+  bundleLinks = links;
   getElement("impact-subject").textContent = element.label;
-  updateChildren("impact-table");
-  updateChildren("remaining-table");
-  selectFirstPage();
+  getElement("impact-links").hidden = links.length < 2;
+  getElement("impact-links").replaceChildren(...links.map((link) => new Option(formatLink(link), undefined, false, isLinkOfElement(link, element))));
+  selectFirstPages();
   getElement("impact").scrollIntoView({ block: "nearest", behavior: "smooth" });
 }
 
-// An empty pageToken returns to the previous page.
-export function selectPage(pageToken) {
-  pageTokens = pageToken === "" ? pageTokens.slice(0, Math.max(1, pageTokens.length - 1)) : [...pageTokens, pageToken];
-  restartSection("impact");
+export function selectSwitch(id) {
+  selectElement({ switchId: id, port: 0, label: id });
+}
+
+export function selectLink(index, links = bundleLinks) {
+  selectElement({ switchId: links[index].source, port: links[index].source_port, label: formatLink(links[index]) }, links);
 }

@@ -33,6 +33,7 @@ export function createStyle() {
     "node.outside": { "text-valign": "top", "text-margin-y": -3, color: muted, "background-color": panel, "border-width": 1.5, "border-color": muted, "border-style": "dashed" },
     "node.switch.inside.on-standby": { "background-color": orange, color: orange, "font-weight": "bold" },
     "node.switch.inside.on-current": { "background-color": blue, color: blue, "font-weight": "bold" },
+    "node.drained": { "border-color": orange, "border-width": 2.5 },
     "node.failed": { "border-color": red, "border-width": 2.5, color: red },
     "node.marked": { "outline-width": 3, "outline-offset": 3, "outline-color": blue, "font-weight": "bold" },
     "edge.bundle": { ...label, width: "data(width)", "line-color": border, "curve-style": "haystack", "z-index": 0 },

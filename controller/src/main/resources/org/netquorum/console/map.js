@@ -22,7 +22,8 @@ let failedLinks = [];
 // Lists of hops, by "current", "standby" and "previous".
 let paths = {};
 let markedSwitchId = null;
-let onElementSelected = () => {};
+let drains = [];
+let listener = null;
 
 const getNodeId = (number) => `group-${number}`;
 
@@ -67,6 +68,10 @@ function drawFailures() {
     const group = level.groupsBySwitch[link.sourceIndex];
     return group === level.groupsBySwitch[link.targetIndex] ? group : null;
   });
+  const failedEnds = new Set([...failed].flatMap((link) => [link.sourceIndex, link.targetIndex]));
+  const groupSwitches = (indexes) => Map.groupBy(indexes, (index) => level.groupsBySwitch[index]);
+  const isolatedSwitches = groupSwitches([...failedEnds].filter((index) => network.linksBySwitch[index].every((link) => failed.has(link))));
+  const drainedSwitches = groupSwitches(drains.filter(({ port }) => port === 0).map((drain) => network.indexesById.get(drain.switch)));
   graph.batch(() => {
     graph.edges(".bundle").forEach((edge) => {
       const links = edge.scratch("_links");
@@ -76,9 +81,12 @@ function drawFailures() {
     });
     graph.nodes(".inside, .outside").forEach((node) => {
       const group = node.scratch("_group");
-      const count = innerLinks.get(group)?.length ?? 0;
-      node.toggleClass("failed", count > 0).toggleClass("marked", group.isSwitch && group.name === markedSwitchId)
-        .data("label", formatLabel(group) + (count > 0 ? `\n${formatCount(count, "link")} down` : ""));
+      const [linkCount, isolatedCount, drainedCount] = [innerLinks, isolatedSwitches, drainedSwitches].map((map) => map.get(group)?.length ?? 0);
+      const formatSwitches = (count, state) => count > 0 && (group.isSwitch ? state : `${formatCount(count, "switch", "switches")} ${state}`);
+      node.toggleClass("failed", linkCount + isolatedCount > 0).toggleClass("drained", drainedCount > 0)
+        .toggleClass("marked", group.isSwitch && group.name === markedSwitchId)
+        .data("label", [formatLabel(group), linkCount > 0 && `${formatCount(linkCount, "link")} down`,
+          formatSwitches(isolatedCount, "isolated"), formatSwitches(drainedCount, "drained")].filter(Boolean).join("\n"));
     });
   });
 }
@@ -115,6 +123,7 @@ function drawPaths() {
 function focusSwitches(ids) {
   const indexes = ids.map((id) => network.indexesById.get(id)).filter((index) => index !== undefined);
   if (indexes.length > 0) {
+    getElement("map-note").textContent = "";
     showGroup(network.findCommonGroup(indexes));
   }
   return indexes.length > 0;
@@ -123,10 +132,11 @@ function focusSwitches(ids) {
 function selectSwitch(id) {
   markedSwitchId = id;
   drawFailures();
-  onElementSelected({ switchId: id, port: 0, label: id, cause: "LINK_DOWN" });
+  listener.onSwitch(id);
 }
 
 function openGroup(group) {
+  getElement("map-note").textContent = "";
   if (group.isSwitch) {
     selectSwitch(group.name);
   } else {
@@ -134,9 +144,11 @@ function openGroup(group) {
   }
 }
 
+// Of several links, a failed one comes first, and then that of a drawn path.
 function selectBundle(edge) {
-  const [link] = [...edge.scratch("_downLinks"), ...edge.scratch("_links")];
-  onElementSelected({ switchId: link.source, port: link.source_port, label: formatLink(link), cause: "LINK_DOWN" });
+  const links = edge.scratch("_links");
+  const pathLinks = Object.values(paths).flatMap((hops) => hops.slice(0, -1)).map((hop) => network.findLink(hop.switch, hop.out_port));
+  listener.onLink(links.indexOf([...edge.scratch("_downLinks"), ...pathLinks, links[0]].find((link) => links.includes(link))), links);
 }
 
 function describeElement(element) {
@@ -149,6 +161,12 @@ function describeElement(element) {
 export function showSwitch(id) {
   markedSwitchId = id;
   return network !== null && focusSwitches([id]);
+}
+
+export function findSwitch(id) {
+  if (!showSwitch(id)) {
+    getElement("map-note").textContent = network ? `The map has no switch "${id}".` : "The map is not loaded yet.";
+  }
 }
 
 export function showElement({ switchId, port }) {
@@ -191,11 +209,13 @@ export async function updateMap(signal) {
     getElement("map-note").textContent = inventory.nodes.length === 0 ? "The inventory is empty." : "";
   }
   lastEventNumber = events.at(-1)?.number ?? lastEventNumber;
+  ({ drains } = await fetchJson("v1/drains", signal));
+  drawFailures();
 }
 
-// listener gets each link or switch that is clicked.
-export function startMap(listener) {
-  onElementSelected = listener;
+// A click calls onSwitch(id), or onLink(index, links) with all links of the clicked line.
+export function startMap({ onSwitch, onLink }) {
+  listener = { onSwitch, onLink };
   graph.on("tap", "node", ({ target }) => target.is(".path") ? showSwitch(target.data("label")) : openGroup(target.scratch("_group")));
   graph.on("tap", "edge.bundle", ({ target }) => selectBundle(target));
   graph.on("mouseover mouseout", "node, edge.bundle", ({ type, target }) => {
@@ -209,6 +229,6 @@ export function startMap(listener) {
   });
   // The wheel scrolls the page, and zooms only with the control key.
   getElement("map").addEventListener("wheel", (event) => event.ctrlKey || event.stopPropagation(), { capture: true, passive: true });
-  new ResizeObserver(() => level && graph.resize() && showGroup(level.focus)).observe(graph.container());
+  new ResizeObserver(() => level && graph.container().isConnected && graph.resize() && showGroup(level.focus)).observe(graph.container());
   matchMedia("(prefers-color-scheme: dark)").addEventListener("change", () => graph.style(createStyle()));
 }

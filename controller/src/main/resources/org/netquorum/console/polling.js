@@ -34,7 +34,7 @@ function markSection(id) {
 
 // Sections fail separately: without a quorum, the status is still available. A refresh aborts the
 // previous one, so a late reply or error replaces nothing.
-async function refreshSection(id) {
+export async function refreshSection(id) {
   const poll = polls[id];
   clearTimeout(poll.timerId);
   poll.abortController?.abort();
@@ -57,10 +57,19 @@ export function refreshPage() {
   Object.keys(polls).forEach(refreshSection);
 }
 
-// For a section whose subject has changed.
+// For a section whose subject has changed, so that its rows no longer apply.
 export function restartSection(id) {
+  getElement(id).querySelectorAll(".data").forEach((container) => container.replaceChildren());
   Object.assign(polls[id], { dataMillis: null, errorMessage: "" });
   refreshSection(id);
+}
+
+export function stopPolling() {
+  for (const [id, { timerId, abortController }] of Object.entries(polls)) {
+    clearTimeout(timerId);
+    abortController?.abort();
+    delete polls[id];
+  }
 }
 
 document.addEventListener("visibilitychange", refreshPage);

@@ -369,7 +369,6 @@ class LifecycleTest {
     setQuorum(followerId, "load", 0).awaitResponse();
     assertEquals(
         List.of(
-            "initial quorums",
             "set before this controller caught up: pinned by an operator",
             "returned to the policy by an operator"),
         listSettings(followerId, "load").stream().map(Quorum::getReason).toList());

@@ -67,7 +67,15 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
                 .submit(caller, status::summarizeView)
                 .thenCompose(
                     summary -> statusQueries.submit(caller, () -> status.getStatus(summary, grant)))
-                .thenApply(full -> grant.canReadNetwork() ? full : extractReadiness(full)));
+                .thenApply(full -> applyGrant(full, grant)));
+  }
+
+  private static ClusterStatus applyGrant(ClusterStatus full, Grant grant) {
+    String tenant = grant.tenant();
+    return tenant == null
+        ? full
+        : (grant.canReadNetwork() ? full : extractReadiness(full))
+            .toBuilder().setCallerTenant(Grant.formatTenant(tenant)).build();
   }
 
   /** Returns only what a client needs to choose a controller. */
