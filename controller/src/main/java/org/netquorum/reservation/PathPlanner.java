@@ -92,6 +92,10 @@ public final class PathPlanner {
     return standbyPlanner;
   }
 
+  public LinkStateTable getLinkStates() {
+    return linkStates;
+  }
+
   public SwitchStateTable getSwitchStates() {
     return switchStates;
   }
@@ -420,7 +424,7 @@ public final class PathPlanner {
       IntPredicate hasCapacity,
       boolean isRestoration) {
     if (path.needsStandby()) {
-      return standbyPlanner.findFreshRoute(bookings, path, hasCapacity);
+      return standbyPlanner.findFreshRoute(bookings, path, hasCapacity, isRestoration);
     }
     DemandLinks demandLinks = getDemandLinks(bookings.getInventory(), path.demand());
     int[] links =

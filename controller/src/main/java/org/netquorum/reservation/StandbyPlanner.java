@@ -1,6 +1,8 @@
 package org.netquorum.reservation;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +11,7 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -29,8 +32,8 @@ import org.netquorum.routing.PathResult.FoundPair;
 import org.netquorum.routing.SearchBudget;
 
 /**
- * Finds the two paths of protected reservations. A pair uses no drained link. Callable from any
- * thread.
+ * Finds the two paths of protected reservations. A reservation gets no pair with a drained link.
+ * Callable from any thread.
  */
 public final class StandbyPlanner {
   /** Bounds a search that no request waits for, to about this many shortest path searches. */
@@ -98,14 +101,31 @@ public final class StandbyPlanner {
     return linkStates.isCurrent() ? refusal : new PathResult.StaleView();
   }
 
-  /** Returns the best pair across fresh links that {@code fits} accepts, or null. */
-  @Nullable Route findFreshRoute(LinkBookings bookings, PathRequirement path, IntPredicate fits) {
-    return toRoute(
-        findPair(
-            bookings,
-            path,
-            fits,
-            getDemandLinks(bookings, path.demand()).getRequestView()::getState));
+  /**
+   * Returns the best pair across fresh links that {@code fits} accepts, or null. That of a
+   * restoration adds only stable links, but may cross a drain, which admission then refuses.
+   */
+  @Nullable Route findFreshRoute(
+      LinkBookings bookings, PathRequirement path, IntPredicate fits, boolean isRestoration) {
+    DemandLinks links = getDemandLinks(bookings, path.demand());
+    if (!isRestoration) {
+      return toRoute(findPair(bookings, path, fits, links.getRequestView()::getState));
+    }
+    IntSet currentLinks = new IntOpenHashSet();
+    path.preferredPaths().forEach(current -> currentLinks.addAll(IntList.of(current.links())));
+    IntFunction<LinkState> states =
+        link ->
+            !links.isUnsuitable(link)
+                    && (linkStates.getState(link) == LinkState.UP || currentLinks.contains(link))
+                ? LinkState.UP
+                : LinkState.DOWN;
+    return runInBackground(() -> toRoute(findPair(bookings, path, fits, states)));
+  }
+
+  private static @Nullable Route runInBackground(Supplier<@Nullable Route> search) {
+    int[] checkCount = {0};
+    return SearchBudget.<@Nullable Route>runWithinBudget(
+        () -> ++checkCount[0] > BACKGROUND_CHECK_COUNT, search);
   }
 
   /**
@@ -186,9 +206,7 @@ public final class StandbyPlanner {
     if (kept != null && partner != null) {
       return Routes.createRoute(kept.links(), partner);
     }
-    int[] checkCount = {0};
-    return SearchBudget.<@Nullable Route>runWithinBudget(
-        () -> ++checkCount[0] > BACKGROUND_CHECK_COUNT, () -> toRoute(search.findPair()));
+    return runInBackground(() -> toRoute(search.findPair()));
   }
 
   private PairSearch createAvoidingSearch(

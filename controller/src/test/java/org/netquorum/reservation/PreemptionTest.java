@@ -159,10 +159,11 @@ class PreemptionTest {
   }
 
   @Test
-  void silentVictimFailsTheRequestAsRetryableAndReturns() {
+  void silentVictimLeavesTheOutcomeUnknownAndReturns() {
     reservePath("bulk", "ab", 100, 7);
     cluster.confirmsIngress = false;
-    cluster.assertRefused(Reason.OVERLOADED, submitReserve("gold", "ab", 100, 0));
+    cluster.assertRefused(Reason.OUTCOME_UNKNOWN, submitReserve("gold", "ab", 100, 0));
+    cluster.advanceMillis(1500);
     cluster.confirmsIngress = true;
     assertEquals(List.of(), listPreemptedIds());
     assertNull(getRecord("gold"));

@@ -54,7 +54,7 @@ class ReservationSimulationTest {
       textBlock =
           """
           book a path without checking it ~ admission/PathRules \
-          ~ bookings.canAddPath(link, path) \
+          ~ hasBandwidth.test(link) && state.getBookings().hasLabelAndRule(link, path) \
           ~ true ~ P2 is violated
           book half of the bandwidth ~ state/LinkBookings \
           ~ bookedMbps = record.getBookedMbps(path); ~ bookedMbps = record.getBookedMbps(path) / 2; \

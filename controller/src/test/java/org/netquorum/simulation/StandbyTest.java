@@ -204,7 +204,12 @@ class StandbyTest extends ThreeRouteFixture {
     startCluster();
     watched.add(reserve(createProtected("r", 10, 4000).build()));
     assertPathsAfterCut(FIRST_LINK_OF_Y, true, "axb");
-    assertEquals("axb", edit(createEdit().setBandwidthMbps(500).setProtection(Protection.STANDBY)));
+    assertCallRefused(
+        Reason.NO_PATH,
+        "two disjoint paths",
+        ReservationServiceGrpc.getResizeMethod(),
+        createEdit().setBandwidthMbps(500).setProtection(Protection.STANDBY).build());
+    assertEquals("axb", edit(createEdit().setBandwidthMbps(500)));
     assertPathsAfterCut(FIRST_LINK_OF_Y, false, "axb");
     edit(createEdit().setBandwidthMbps(100));
     assertSettledPaths("axb+ayb");
@@ -355,7 +360,7 @@ class StandbyTest extends ThreeRouteFixture {
   }
 
   @Test
-  void requestPreemptsForBothPathsButALaterStandbyPreemptsNothing() {
+  void requestAndALaterStandbyPreemptForBothPaths() {
     startCluster();
     reserve(createRequest("onX", 1000, 2000));
     reserve(createRequest("onY", 100, 4000));
@@ -370,8 +375,8 @@ class StandbyTest extends ThreeRouteFixture {
     assertEquals(Map.of("onX", "DOWN", "onY", "axb", "r", "axb"), readPaths());
     edit(createEdit().setMaxDelayUs(10_000));
     reserve(createRequest("onZ", 1000, 10_000));
-    assertPathsAfterCut(FIRST_LINK_OF_Y, true, "axb");
-    assertEquals("azb", readPaths().get("onZ"));
+    assertPathsAfterCut(FIRST_LINK_OF_Y, true, "axb+azb");
+    assertEquals("DOWN", readPaths().get("onZ"));
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package org.netquorum.reservation.admission;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -11,18 +12,22 @@ import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
-import org.netquorum.model.DemandOptions.Protection;
+import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.admission.PreemptionPlanner.Eviction;
+import org.netquorum.reservation.admission.PreemptionPlanner.Shortage;
+import org.netquorum.reservation.admission.PreemptionPlanner.Winner;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.Routes;
-import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Route;
 
 /**
@@ -31,13 +36,32 @@ import org.netquorum.reservation.wire.Route;
  * (journal/failure-simulation.md). An instance belongs to one thread, which may be any.
  */
 public final class FailureSimulator {
+  /** The searches that restoration makes besides those of {@link PathSearch}. */
+  public interface BackgroundSearch {
+    List<Route> findProtectionRoutes(LinkBookings bookings, ReservationRecord record);
+
+    /** Returns the full links that keep {@code record} down. */
+    int[] findBlockingLinks(LinkBookings bookings, ReservationRecord record);
+
+    /** Returns the routes that an active {@code record} would take to leave a blocking link. */
+    List<Route> findUnblockingRoutes(
+        LinkBookings bookings, ReservationRecord record, BitSet blockingLinks);
+  }
+
   private final ReplicaState state;
+  private final MemoryBudget budget;
   private final PathSearch search;
-  private final RestorationSimulator.RouteSource protectionSearch;
+  private final BackgroundSearch backgroundSearch;
+  private final PreemptionPlanner preemptions;
   private final BooleanSupplier isCancelled;
   private final RestorationSimulator restorations;
   private final DecisionLog log;
   private final BitSet affectedSlots = new BitSet();
+
+  /** The records in {@link #queue} that still need a path. */
+  private final BitSet brokenSlots = new BitSet();
+
+  private final BitSet downSlots = new BitSet();
 
   /** The protected records that have lost a path. */
   private final BitSet unprotectedSlots = new BitSet();
@@ -58,14 +82,17 @@ public final class FailureSimulator {
       ReplicaState copy,
       MemoryBudget budget,
       PathSearch search,
-      RestorationSimulator.RouteSource protectionSearch,
+      BackgroundSearch backgroundSearch,
+      SwitchStateTable switchStates,
       BooleanSupplier isCancelled) {
-    this.protectionSearch = protectionSearch;
+    this.backgroundSearch = backgroundSearch;
+    this.budget = budget;
     state = copy;
     this.search = search;
     this.isCancelled = isCancelled;
     restorations = new RestorationSimulator(copy, budget, search::getVerifiedMtuBytes);
     log = restorations.getLog();
+    preemptions = new PreemptionPlanner(log, search, switchStates);
   }
 
   /**
@@ -73,34 +100,135 @@ public final class FailureSimulator {
    * DOWN} in the copy.
    */
   public BitSet simulateFailure(BitSet directedLinks) {
-    retireFailedStandbyPaths(directedLinks);
-    queue.addAll(restorations.findRecordsOnLinks(directedLinks.stream()));
-    IntList downSlots = restoreQueuedRecords();
-    // The paths of the records that went DOWN later may have been in the way of earlier ones.
-    downSlots.forEach(slot -> queue.add(getRecord(slot)));
-    restoreQueuedRecords();
-    // A path moves if it blocks every new standby path.
-    for (int slot : unprotectedSlots.stream().toArray()) {
+    for (int slot : findSlotsOnLinks(directedLinks)) {
+      if (Arrays.stream(Routes.getStandbyLinks(getRecord(slot))).anyMatch(directedLinks::get)) {
+        retireStandby(getRecord(slot));
+      }
+    }
+    return restoreRecords(restorations.findRecordsOnLinks(directedLinks.stream()));
+  }
+
+  /**
+   * Like {@link #simulateFailure}, for a copy that has an inventory change and its detours.
+   *
+   * @param brokenRecords those that have no detour
+   */
+  public BitSet simulateAfterChange(BitSet degradedLinks, List<ReservationRecord> brokenRecords) {
+    int[] slots = findSlotsOnLinks(degradedLinks);
+    if (brokenRecords.isEmpty() && Arrays.stream(slots).noneMatch(this::mayPreemptForStandby)) {
+      return affectedSlots;
+    }
+    for (int slot : slots) {
       checkCancellation();
       ReservationRecord record = getRecord(slot);
-      if (record.phase() == ReservationRecord.Phase.ACTIVE) {
-        tryMove(record, protectionSearch.findRoutes(state.getBookings(), record));
+      PathVersion standby = record.getStandbyPath();
+      if (record.phase() != Phase.ACTIVE) {
+        continue;
+      }
+      if (standby != null && !restorations.isValidPath(standby, record)) {
+        retireStandby(record);
+      } else {
+        confirmRecord(slot);
+        recordMove(record);
+      }
+    }
+    return restoreRecords(brokenRecords);
+  }
+
+  private boolean mayPreemptForStandby(int slot) {
+    ReservationRecord record = getRecord(slot);
+    return record.demand().isProtected()
+        && PreemptiveSearch.mayHaveVictims(
+            state.getBookings(), PathRequirement.ofProtection(record));
+  }
+
+  private int[] findSlotsOnLinks(BitSet links) {
+    BitSet slots = new BitSet();
+    links.stream().forEach(link -> state.getIndex().forEachOnLink(link, slots::set));
+    return slots.stream().toArray();
+  }
+
+  /** Frees its bandwidth on the links that still work. */
+  private void retireStandby(ReservationRecord record) {
+    tryMove(
+        record,
+        List.of(Routes.createRoute(Objects.requireNonNull(record.getCurrentPath()).links())));
+  }
+
+  private BitSet restoreRecords(List<ReservationRecord> brokenRecords) {
+    brokenRecords.forEach(this::enqueueRecord);
+    restoreQueuedRecords();
+    // The paths of the records that went DOWN later may have been in the way of earlier ones.
+    do {
+      downSlots.stream().forEach(slot -> enqueueRecord(getRecord(slot)));
+      restoreQueuedRecords();
+    } while (moveOffBlockingLinks());
+    // A victim has a lower priority than its winner, so it is visited later.
+    for (int priority = 0; priority <= DemandOptions.LOWEST_PRIORITY; priority++) {
+      for (int slot : unprotectedSlots.stream().toArray()) {
+        if (Objects.requireNonNull(state.viewRecord(slot)).getPriority() == priority) {
+          addStandby(getRecord(slot));
+        }
       }
     }
     return affectedSlots;
   }
 
-  /** Frees their bandwidth on the links that still work. */
-  private void retireFailedStandbyPaths(BitSet failedLinks) {
-    BitSet slots = new BitSet();
-    failedLinks.stream().forEach(link -> state.getIndex().forEachOnLink(link, slots::set));
-    for (int slot : slots.stream().toArray()) {
-      ReservationRecord record = getRecord(slot);
-      PathVersion path = record.getCurrentPath();
-      if (path != null
-          && Arrays.stream(Routes.getStandbyLinks(record)).anyMatch(failedLinks::get)) {
-        tryMove(record, List.of(Routes.createRoute(path.links())));
+  private void enqueueRecord(ReservationRecord record) {
+    brokenSlots.set(record.slot());
+    queue.add(record);
+  }
+
+  private void restoreQueuedRecords() {
+    while (!queue.isEmpty()) {
+      checkCancellation();
+      int slot = queue.remove().slot();
+      if (!brokenSlots.get(slot)) {
+        continue; // A preemption has moved it meanwhile, or queued it twice.
       }
+      brokenSlots.clear(slot);
+      affectedSlots.set(slot);
+      ReservationRecord record = getRecord(slot);
+      boolean isRestored =
+          tryMove(record, search.findRestorationRoutes(state.getBookings(), record))
+              || tryPreempt(slot, preemptions.createRestorationWinner(budget, record));
+      downSlots.set(slot, !isRestored);
+      if (!isRestored) {
+        markDown(slot, DownReason.NO_PATH);
+      }
+    }
+  }
+
+  /** Returns whether a path has moved. Each move lowers the total delay, so the moves end. */
+  private boolean moveOffBlockingLinks() {
+    BitSet blockingLinks = new BitSet();
+    for (int slot : downSlots.stream().toArray()) {
+      checkCancellation();
+      Arrays.stream(backgroundSearch.findBlockingLinks(state.getBookings(), getRecord(slot)))
+          .forEach(blockingLinks::set);
+    }
+    boolean hasMoved = false;
+    for (int slot : findSlotsOnLinks(blockingLinks)) {
+      checkCancellation();
+      ReservationRecord record = getRecord(slot);
+      hasMoved |=
+          record.phase() == Phase.ACTIVE
+              && tryMove(
+                  record,
+                  backgroundSearch.findUnblockingRoutes(
+                      state.getBookings(), record, blockingLinks));
+    }
+    return hasMoved;
+  }
+
+  /** The primary path moves if it blocks every new standby path. */
+  private void addStandby(ReservationRecord record) {
+    checkCancellation();
+    if (record.phase() == Phase.ACTIVE
+        && !tryMove(record, backgroundSearch.findProtectionRoutes(state.getBookings(), record))) {
+      tryPreempt(
+          record.slot(), preemptions.createOptionalWinner(budget, record, /* isStandby= */ true));
+      restoreQueuedRecords();
     }
   }
 
@@ -109,18 +237,25 @@ public final class FailureSimulator {
     for (Route route : routes) {
       if (restorations.tryMove(record, route)) {
         confirmRecord(record.slot());
-        PathVersion oldPath = record.getCurrentPath();
-        if (oldPath == null || !Arrays.equals(Routes.getLinks(route), oldPath.links())) {
-          affectedSlots.set(record.slot());
-        }
-        unprotectedSlots.set(
-            record.slot(),
-            record.demand().options().protection() == Protection.STANDBY
-                && route.getStandbyLinksCount() == 0);
+        recordMove(record);
         return true;
       }
     }
     return false;
+  }
+
+  /** {@code before} is the earlier version of an active record. */
+  private void recordMove(ReservationRecord before) {
+    ReservationRecord after = getRecord(before.slot());
+    PathVersion oldPath = before.getCurrentPath();
+    if (oldPath == null
+        || !Arrays.equals(
+            Objects.requireNonNull(after.getCurrentPath()).links(), oldPath.links())) {
+      affectedSlots.set(after.slot());
+      brokenSlots.clear(after.slot());
+    }
+    unprotectedSlots.set(
+        after.slot(), after.demand().isProtected() && after.getStandbyPath() == null);
   }
 
   private void checkCancellation() {
@@ -129,59 +264,59 @@ public final class FailureSimulator {
     }
   }
 
-  /** Returns the slots of those that got no path. */
-  private IntList restoreQueuedRecords() {
-    IntList downSlots = new IntArrayList();
-    while (!queue.isEmpty()) {
-      checkCancellation();
-      ReservationRecord queued = queue.remove();
-      ReservationRecord record = getRecord(queued.slot());
-      if (record.revision() != queued.revision()) {
-        continue; // It was preempted meanwhile, and queued again.
-      }
-      affectedSlots.set(record.slot());
-      if (!tryMove(record, search.findRestorationRoutes(state.getBookings(), record))
-          && !tryPreempt(record)) {
-        markDown(record.slot(), DownReason.NO_PATH);
-        downSlots.add(record.slot());
+  private boolean tryPreempt(int slot, Winner winner) {
+    if (!PreemptiveSearch.mayHaveVictims(state.getBookings(), winner.path())) {
+      return false;
+    }
+    var preemptiveSearch = new PreemptiveSearch();
+    for (int index = 0; index < PathSearchQueue.MAX_SEARCHES_PER_PROPOSAL; index++) {
+      PreemptiveSearch.Result found =
+          winner.findRoute(preemptiveSearch, search, state.getBookings());
+      switch (found == null ? null : preemptions.planPreemption(winner, found)) {
+        case Shortage(VictimSelector.ShortLink(int link, int priority)) ->
+            preemptiveSearch.requireVictimPriority(link, priority);
+        case Eviction(Route route, VictimSelector selector) -> {
+          evictVictims(winner.path(), route, selector);
+          return tryMove(getRecord(slot), List.of(route));
+        }
+        case null, default -> {
+          return false;
+        }
       }
     }
-    return downSlots;
+    return false;
   }
 
-  private boolean tryPreempt(ReservationRecord record) {
-    LinkBookings bookings = state.getBookings();
-    PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
-    if (!PreemptiveSearch.mayHaveVictims(bookings, path)
-        || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null) {
-      return false;
-    }
-    Route route =
-        PreemptiveSearch.findRoute(
-            bookings,
-            path,
-            fits -> search.findRoute(bookings, path, fits, /* isRestoration= */ true));
-    var selector = new VictimSelector(state, path, record.slot(), _ -> true);
-    if (route == null
-        || selector.selectVictims(Preemptor.listDirectedLinks(path, route))
-            != VictimSelector.NO_LINK) {
-      return false;
-    }
-    for (int slot : selector.listVictimSlots()) {
-      ReservationRecord victim = getRecord(slot);
-      Route remaining = selector.findRemainingPath(victim, search);
-      if (remaining == null
-          || !search.areLinksUp(Routes.getLinks(remaining))
-          || !tryMove(victim, List.of(remaining))) {
-        markDown(slot, DownReason.PREEMPTED);
-        queue.add(getRecord(slot));
-      }
-    }
-    return tryMove(record, List.of(route));
+  /** Also confirms the earlier releases and moves on {@code route} that the selection counts on. */
+  private void evictVictims(PathRequirement path, Route route, VictimSelector selector) {
+    preemptions.changeHeldBandwidth(path, route, 1);
+    preemptions.evictVictims(
+        budget,
+        selector,
+        victim -> {
+          log.endDecision();
+          confirmRecord(victim.slot());
+          ReservationRecord evicted = getRecord(victim.slot());
+          if (evicted.phase() == Phase.ACTIVE) {
+            recordMove(victim);
+          } else {
+            enqueueRecord(evicted);
+          }
+        });
+    preemptions.changeHeldBandwidth(path, route, -1);
+    IntList retiringSlots = new IntArrayList();
+    state.forEachRetiringRecord(
+        new IntOpenHashSet(PreemptionPlanner.listDirectedLinks(path, route)),
+        record -> {
+          if (preemptions.canConfirm(record)) {
+            retiringSlots.add(record.getSlot());
+          }
+        });
+    retiringSlots.forEach(this::confirmRecord);
   }
 
   private void markDown(int slot, DownReason reason) {
-    if (getRecord(slot).phase() == ReservationRecord.Phase.ACTIVE) {
+    if (getRecord(slot).phase() == Phase.ACTIVE) {
       log.getWriter().addMarkDown(slot, reason);
       log.endDecision();
       confirmRecord(slot);
@@ -190,8 +325,9 @@ public final class FailureSimulator {
 
   private void confirmRecord(int slot) {
     for (LegRole role : LegRole.ALL) {
-      EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
-      if (record.canConfirm(role, record.getRevision())) {
+      // The confirmation of a release frees the slot.
+      EncodedRecord record = state.viewRecord(slot);
+      if (record != null && record.canConfirm(role, record.getRevision())) {
         log.getWriter().addConfirm(slot, role, record.getRevision());
         log.endDecision();
       }

@@ -46,18 +46,18 @@ final class PathRules {
 
   Outcome createRecord(MemoryBudget budget, Request request, Demand demand, boolean isAwaited) {
     long bandwidthMbps = request.getBandwidthMbps();
-    if (SwitchShortage.findForRequest(state.getBookings(), demand, bandwidthMbps, null) != null) {
+    if (SwitchShortage.findForReserve(state.getBookings(), demand, bandwidthMbps) != null) {
       return Outcome.NO_CAPACITY;
     }
     PathRequirement path = PathRequirement.ofRequest(demand, bandwidthMbps, null);
     LinkBookings bookings = state.getBookings();
-    IntPredicate fits =
+    IntPredicate hasBandwidth =
         request.getDryRun() && PreemptiveSearch.mayHaveVictims(bookings, path)
-            ? link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)
-            : createFitTest(path);
+            ? link -> bookings.hasCapacityAfterPreemption(link, path, path.getPriority() + 1)
+            : link -> bookings.hasCapacity(link, path);
     PathChange change = null;
     for (int index = 0; change == null && index < request.getCandidatesCount(); index++) {
-      change = checkRoute(/* record= */ null, request.getCandidates(index), path, fits);
+      change = checkRoute(/* record= */ null, request.getCandidates(index), path, hasBandwidth);
     }
     if (change == null
         || state.awaitsLostLabels(demand.source())
@@ -108,6 +108,30 @@ final class PathRules {
       long bandwidthMbps,
       List<Route> candidates,
       boolean isAwaited) {
+    return decideMove(budget, record, bandwidthMbps, candidates, isAwaited, /* isPreview= */ false);
+  }
+
+  /**
+   * Returns the outcome of {@link #moveRecord} once the links have the bandwidth. Writes nothing.
+   */
+  Outcome previewMove(
+      MemoryBudget budget, ReservationRecord record, long bandwidthMbps, Route route) {
+    return decideMove(
+        budget,
+        record,
+        bandwidthMbps,
+        List.of(route),
+        /* isAwaited= */ false,
+        /* isPreview= */ true);
+  }
+
+  private Outcome decideMove(
+      MemoryBudget budget,
+      ReservationRecord record,
+      long bandwidthMbps,
+      List<Route> candidates,
+      boolean isAwaited,
+      boolean isPreview) {
     LinkBookings bookings = state.getBookings();
     boolean hasShortage = SwitchShortage.findForMove(bookings, record, bandwidthMbps) != null;
     Outcome refusal = hasShortage ? Outcome.NO_CAPACITY : Outcome.CONFLICT;
@@ -116,13 +140,14 @@ final class PathRules {
           route.getStandbyLinksCount() == 0
               ? PathRequirement.ofMove(record, bandwidthMbps)
               : PathRequirement.ofPair(record, bandwidthMbps, List.of());
-      PathChange change = checkRoute(record, route, path, createFitTest(path));
+      PathChange change =
+          checkRoute(record, route, path, link -> isPreview || bookings.hasCapacity(link, path));
       if (change == null
           || (change.addsPath() && !record.canAddPath())
           || (hasShortage && (change.addsPath() || bandwidthMbps > record.bandwidthMbps()))) {
         continue;
       }
-      Outcome outcome = writeChange(budget, record, path, change, isAwaited);
+      Outcome outcome = writeChange(budget, record, path, change, isAwaited, isPreview);
       if (outcome == Outcome.APPLIED) {
         return outcome;
       }
@@ -131,17 +156,13 @@ final class PathRules {
     return refusal;
   }
 
-  private IntPredicate createFitTest(PathRequirement path) {
-    LinkBookings bookings = state.getBookings();
-    return link -> bookings.canAddPath(link, path);
-  }
-
   private Outcome writeChange(
       MemoryBudget budget,
       ReservationRecord record,
       PathRequirement path,
       PathChange change,
-      boolean isAwaited) {
+      boolean isAwaited,
+      boolean isPreview) {
     List<NewPath> paths = List.of();
     if (change.addsPath()) {
       if (!(path.mayUseHeadroom()
@@ -156,6 +177,9 @@ final class PathRules {
       if (!labeler.fitsEgresses(record, paths, path.mayUseHeadroom())) {
         return Outcome.NO_CAPACITY;
       }
+    }
+    if (isPreview) {
+      return Outcome.APPLIED;
     }
     BlockWriter writer = log.getWriter();
     // The record of an edit has the new demand.
@@ -220,22 +244,26 @@ final class PathRules {
   }
 
   /**
-   * Returns the change that leads to {@code route}, or null unless that is valid, {@code fits}
-   * accepts the links of its new paths, and its other paths have the bandwidth.
+   * Returns the change that leads to {@code route}, or null unless that is valid, {@code
+   * hasBandwidth} accepts all its links, and those of its new paths have labels and table entries.
    */
   private @Nullable PathChange checkRoute(
-      @Nullable ReservationRecord record, Route route, PathRequirement path, IntPredicate fits) {
+      @Nullable ReservationRecord record,
+      Route route,
+      PathRequirement path,
+      IntPredicate hasBandwidth) {
     if (!isValidRoute(route, path)
         || (path.needsStandby() && record != null && record.getCurrentPath() == null)) {
       return null;
     }
     PathChange change = PathChange.of(record, route);
-    IntPredicate hasCapacity = link -> state.getBookings().hasCapacity(link, path);
+    IntPredicate fits =
+        link -> hasBandwidth.test(link) && state.getBookings().hasLabelAndRule(link, path);
     return Arrays.stream(Routes.getLinks(route))
-                .allMatch(change.newLinks() == null ? hasCapacity : fits)
+                .allMatch(change.newLinks() == null ? hasBandwidth : fits)
             && (!path.needsStandby()
                 || Arrays.stream(Routes.getStandbyLinks(route))
-                    .allMatch(change.newStandbyLinks() == null ? hasCapacity : fits))
+                    .allMatch(change.newStandbyLinks() == null ? hasBandwidth : fits))
         ? change
         : null;
   }
@@ -244,7 +272,7 @@ final class PathRules {
    * Returns whether {@code route} has the valid paths that {@code path} asks for, and they are
    * disjoint.
    */
-  boolean isValidRoute(Route route, PathRequirement path) {
+  private boolean isValidRoute(Route route, PathRequirement path) {
     Demand demand = path.demand();
     int[] links = Routes.getLinks(route);
     int[] standbyLinks = Routes.getStandbyLinks(route);

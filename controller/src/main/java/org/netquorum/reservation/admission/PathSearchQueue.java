@@ -24,7 +24,7 @@ final class PathSearchQueue {
   static final int MAX_WAITING_COUNT = 4096;
 
   /** Bounds the work for a proposal whose results keep losing races. */
-  private static final int MAX_SEARCHES_PER_PROPOSAL = 16;
+  static final int MAX_SEARCHES_PER_PROPOSAL = 16;
 
   /**
    * A result waits some milliseconds for a busy admission thread. The window covers the searches of

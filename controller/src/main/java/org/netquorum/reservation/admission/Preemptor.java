@@ -1,24 +1,22 @@
 package org.netquorum.reservation.admission;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
-import org.netquorum.model.DownReason;
-import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.SwitchCondition;
-import org.netquorum.model.SwitchState;
+import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.admission.PreemptionPlanner.Eviction;
+import org.netquorum.reservation.admission.PreemptionPlanner.Refusal;
+import org.netquorum.reservation.admission.PreemptionPlanner.Shortage;
+import org.netquorum.reservation.admission.PreemptionPlanner.Winner;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
@@ -26,7 +24,6 @@ import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Route;
-import org.netquorum.routing.SearchBudget;
 import org.netquorum.runtime.Scheduler;
 
 /**
@@ -37,52 +34,67 @@ import org.netquorum.runtime.Scheduler;
  * <p>Holds are not logged. A new leader has none, and the winner's origin proposes again.
  */
 final class Preemptor {
-  /** Leaves a request the time for its commit. */
-  private static final long VICTIM_TIMEOUT_NANOS = 3_000_000_000L;
+  /**
+   * The time for which a hold waits for the next confirmation. It exceeds the timeout of a write,
+   * so a caller whose victims were interrupted in vain gets {@code OUTCOME_UNKNOWN}, not a refusal.
+   */
+  private static final long VICTIM_TIMEOUT_NANOS = 3_000_000_000L + FlowCacheLag.MAX.toNanos();
 
   private static final long POLL_PERIOD_NANOS = 5_000_000L;
   private static final int MAX_HOLD_COUNT = 4096;
   private static final int MAX_DEFERRED_COUNT = 1 << 16;
 
-  /** For all detours of one preemption. Restoration finds those of the remaining victims. */
-  private static final int DETOUR_SEARCH_SWITCH_COUNT = 32_768;
-
-  enum Result {
-    /** The proposal's retry will be called. */
-    DEFERRED,
-    /** No victims would make the path fit. */
-    IMPOSSIBLE,
-    /** A search or the victims took too long, so a later attempt may succeed. */
-    INCONCLUSIVE
-  }
-
   /** The preemption for one proposal. */
   static final class Progress {
+    private final PreemptiveSearch search = new PreemptiveSearch();
+
     /** The result of the last search, until it is used. */
-    private @Nullable Route route;
+    private PreemptiveSearch.@Nullable Result found;
 
-    /** The links whose victims do not suffice. */
-    private final BitSet excludedLinks = new BitSet();
-
-    private @Nullable Result finalResult;
+    private @Nullable Outcome finalOutcome;
   }
 
-  /** {@code ids} are those of the winner and the victims. */
-  private record Hold(
-      PathRequirement path,
-      Route route,
-      int[] links,
-      long deadlineNanos,
-      Consumer<@Nullable Route> retry,
-      List<String> ids,
-      List<Runnable> deferredTasks) {}
+  private static final class Hold {
+    final PathRequirement path;
+    final Route route;
+    final int[] directedLinks;
+    final Consumer<@Nullable Route> retry;
+
+    /**
+     * Null once the victims are decided. Otherwise the hold of a lower priority, whose winner may
+     * become a victim once it is admitted.
+     */
+    final @Nullable Hold predecessor;
+
+    /** Those of the winner and the victims. */
+    final List<String> ids = new ArrayList<>();
+
+    final List<Runnable> deferredTasks = new ArrayList<>();
+    long deadlineNanos;
+
+    /** The highest sum so far of the free bandwidth that the links have for the winner. */
+    long freeMbps = Long.MIN_VALUE;
+
+    boolean hasEnded;
+
+    Hold(
+        PathRequirement path,
+        Route route,
+        Consumer<@Nullable Route> retry,
+        @Nullable Hold predecessor) {
+      this.path = path;
+      this.route = route;
+      this.retry = retry;
+      this.predecessor = predecessor;
+      directedLinks = PreemptionPlanner.listDirectedLinks(path, route);
+    }
+  }
 
   private final DecisionLog log;
   private final ReplicaState state;
   private final Scheduler scheduler;
   private final PathSearchQueue searches;
-  private final PathRules pathRules;
-  private final SwitchStateTable switchStates;
+  private final PreemptionPlanner planner;
   private final Map<String, Hold> holdsById = new HashMap<>();
   private List<Hold> holds = new ArrayList<>();
   private int deferredCount;
@@ -96,9 +108,12 @@ final class Preemptor {
     this.log = log;
     this.scheduler = scheduler;
     this.searches = searches;
-    this.switchStates = switchStates;
     state = log.getState();
-    pathRules = new PathRules(log, searches.getPathSearch()::getVerifiedMtuBytes);
+    planner = new PreemptionPlanner(log, searches.getPathSearch(), switchStates);
+  }
+
+  PreemptionPlanner getPlanner() {
+    return planner;
   }
 
   /** Returns whether {@code id} is that of a winner or victim whose preemption is in progress. */
@@ -114,164 +129,131 @@ final class Preemptor {
   void deferTask(String id, Runnable task) {
     if (deferredCount < MAX_DEFERRED_COUNT) {
       deferredCount++;
-      Objects.requireNonNull(holdsById.get(id)).deferredTasks().add(task);
+      Objects.requireNonNull(holdsById.get(id)).deferredTasks.add(task);
     }
   }
 
   /**
-   * Takes the next step of the preemption for {@code path}. No decision may be open.
+   * Takes the next step of the preemption for {@code winner}. No decision may be open.
    *
    * @param retry decides the proposal again; with the route that now fits, or else as before
+   * @return null if {@code retry} will be called, {@code APPLIED} for a dry run that would succeed,
+   *     {@code RELEASE_UNCONFIRMED} if a search or the victims took too long, or the refusal
    */
-  Result preemptVictims(
-      PendingProposal pending, String id, PathRequirement path, Consumer<@Nullable Route> retry) {
+  @Nullable Outcome preemptVictims(
+      PendingProposal pending, Winner winner, Consumer<@Nullable Route> retry) {
     LinkBookings bookings = state.getBookings();
-    if (!PreemptiveSearch.mayHaveVictims(bookings, path)) {
-      return Result.IMPOSSIBLE;
+    if (!PreemptiveSearch.mayHaveVictims(bookings, winner.path())) {
+      return Outcome.NO_CAPACITY;
     }
     if (pending.preemption == null) {
       pending.preemption = new Progress();
     }
     Progress progress = pending.preemption;
-    if (progress.finalResult != null) {
-      return progress.finalResult;
+    if (progress.finalOutcome != null) {
+      return progress.finalOutcome;
     }
     if (holds.size() >= MAX_HOLD_COUNT) {
-      return Result.INCONCLUSIVE;
+      return Outcome.RELEASE_UNCONFIRMED;
     }
-    Route route = progress.route;
-    progress.route = null;
-    if (route != null && pathRules.isValidRoute(route, path)) {
-      var selector = new VictimSelector(state, path, state.findSlot(id), this::canConfirm);
-      int shortLink = selector.selectVictims(listDirectedLinks(path, route));
-      if (shortLink == VictimSelector.NO_LINK) {
-        progress.finalResult = Result.INCONCLUSIVE;
-        evictVictims(pending, selector, addHold(id, path, route, retry));
-        return Result.DEFERRED;
+    PreemptiveSearch.Result found = progress.found;
+    progress.found = null;
+    boolean isDryRun = pending.proposal.getRequest().getDryRun();
+    switch (found == null ? null : planner.planPreemption(winner, found)) {
+      case null -> {}
+      case Refusal(Outcome outcome) -> {
+        // After a conflict, the route is outdated.
+        if (outcome != Outcome.CONFLICT) {
+          return outcome;
+        }
       }
-      progress.excludedLinks.set(shortLink);
-      if (path.isBidirectional()) {
-        progress.excludedLinks.set(shortLink ^ 1);
+      case Eviction(Route route, VictimSelector selector) -> {
+        if (isDryRun) {
+          return Outcome.APPLIED;
+        }
+        progress.finalOutcome = Outcome.RELEASE_UNCONFIRMED;
+        Hold hold =
+            addHold(winner.id(), new Hold(winner.path(), route, retry, /* predecessor= */ null));
+        planner.evictVictims(
+            pending.getMemoryBudget(),
+            selector,
+            victim -> {
+              addId(hold, victim.id());
+              log.addKey(ReservationKeys.hashId(victim.id()));
+              log.endDecision(DecisionCause.PREEMPTION, pending);
+            });
+        return null;
+      }
+      case Shortage(VictimSelector.ShortLink shortLink) -> {
+        Hold predecessor = findLowerHold(shortLink);
+        if (predecessor == null) {
+          progress.search.requireVictimPriority(shortLink.link(), shortLink.victimPriority());
+        } else if (isDryRun) {
+          return Outcome.APPLIED;
+        } else {
+          progress.found = found;
+          pending.searchCount = 0;
+          addHold(
+              winner.id(),
+              new Hold(winner.path(), Objects.requireNonNull(found).route(), retry, predecessor));
+          return null;
+        }
       }
     }
     boolean isSearching =
-        searches.<Optional<Route>>trySearch(
+        searches.<Optional<PreemptiveSearch.Result>>trySearch(
             pending,
-            search ->
-                Optional.ofNullable(
-                    PreemptiveSearch.findRoute(
-                        bookings,
-                        path,
-                        fits ->
-                            search.findRoute(
-                                bookings,
-                                path,
-                                link -> !progress.excludedLinks.get(link) && fits.test(link),
-                                pending.proposal.hasRestore()))),
-            found -> {
-              progress.route = found.orElse(null);
-              progress.finalResult = found.isEmpty() ? Result.IMPOSSIBLE : null;
+            search -> Optional.ofNullable(winner.findRoute(progress.search, search, bookings)),
+            result -> {
+              progress.found = result.orElse(null);
+              progress.finalOutcome = result.isEmpty() ? Outcome.NO_CAPACITY : null;
               retry.accept(null);
             },
             () -> retry.accept(null));
-    return isSearching ? Result.DEFERRED : Result.INCONCLUSIVE;
+    return isSearching ? null : Outcome.RELEASE_UNCONFIRMED;
   }
 
-  /** Counting on a record that is stuck would break the other victims at each retry, in vain. */
-  private boolean canConfirm(EncodedRecord record) {
-    if (!isResponsive(record.getSource())
-        || (record.isBidirectional() && !isResponsive(record.getDestination()))) {
-      return false;
-    }
-    return record.getPathCount() <= record.getLegCount()
-        || Arrays.stream(record.decode().getCurrentLinks())
-            .map(state.getInventory()::getTarget)
-            .allMatch(this::isResponsive);
+  /**
+   * Returns the last hold on the link whose priority is below that of the victims that it needs.
+   */
+  private @Nullable Hold findLowerHold(VictimSelector.ShortLink shortLink) {
+    return holds.reversed().stream()
+        .filter(hold -> hold.path.getPriority() > shortLink.victimPriority())
+        .filter(hold -> Ints.contains(hold.directedLinks, shortLink.link()))
+        .findFirst()
+        .orElse(null);
   }
 
-  private boolean isResponsive(int switchIndex) {
-    return switchStates.getSwitchState(switchIndex) != SwitchState.UNREACHABLE
-        && !switchStates.hasCondition(switchIndex, SwitchCondition.UNANSWERED_BARRIER);
-  }
-
-  static int[] listDirectedLinks(PathRequirement path, Route route) {
-    int[] links = Routes.getAllLinks(route);
-    return path.isBidirectional()
-        ? Arrays.stream(links).flatMap(link -> IntStream.of(link, link ^ 1)).toArray()
-        : links;
-  }
-
-  private Hold addHold(
-      String id, PathRequirement path, Route route, Consumer<@Nullable Route> retry) {
-    Hold hold =
-        new Hold(
-            path,
-            route,
-            Routes.getAllLinks(route),
-            scheduler.getNanos() + VICTIM_TIMEOUT_NANOS,
-            retry,
-            new ArrayList<>(),
-            new ArrayList<>());
-    holds.add(hold);
+  private Hold addHold(String id, Hold hold) {
     addId(hold, id);
-    changeHeldBandwidth(hold, 1);
-    schedulePoll();
+    extendDeadline(hold);
+    keepHold(hold);
     return hold;
   }
 
-  private void addId(Hold hold, String id) {
-    hold.ids().add(id);
-    holdsById.put(id, hold);
-  }
-
-  /** The winner shares what it already books on a link. */
-  private void changeHeldBandwidth(Hold hold, int sign) {
-    LinkBookings bookings = state.getBookings();
-    for (int link : hold.links()) {
-      bookings.changeHeldBandwidth(link, hold.path(), sign);
-    }
-  }
-
-  private void evictVictims(PendingProposal pending, VictimSelector selector, Hold hold) {
-    BooleanSupplier isExhausted = SearchBudget.createSwitchBudget(DETOUR_SEARCH_SWITCH_COUNT);
-    for (int slot : selector.listVictimSlots()) {
-      ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
-      Route detour = selector.findRemainingPath(victim, searches.getPathSearch());
-      if (detour == null && !isExhausted.getAsBoolean()) {
-        detour = SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
-      }
-      if (detour == null
-          || pathRules.moveRecord(
-                  pending.getMemoryBudget(),
-                  victim,
-                  victim.bandwidthMbps(),
-                  List.of(detour),
-                  /* isAwaited= */ false)
-              != Outcome.APPLIED) {
-        log.getWriter().addMarkDown(slot, DownReason.PREEMPTED);
-      }
-      addId(hold, victim.id());
-      log.addKey(ReservationKeys.hashId(victim.id()));
-      log.endDecision(DecisionCause.PREEMPTION, pending);
-    }
-  }
-
-  private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {
-    LinkBookings bookings = state.getBookings();
-    PathRequirement path = PathRequirement.ofMove(victim, victim.bandwidthMbps());
-    return searches
-        .getPathSearch()
-        .findRoute(
-            bookings,
-            path,
-            link -> !selector.isShortLink(victim, link) && bookings.canAddPath(link, path),
-            /* isRestoration= */ true);
-  }
-
-  private void schedulePoll() {
+  private void keepHold(Hold hold) {
+    holds.add(hold);
+    planner.changeHeldBandwidth(hold.path, hold.route, 1);
     if (!isPollScheduled) {
       isPollScheduled = true;
       scheduler.schedule(POLL_PERIOD_NANOS, this::pollHolds);
+    }
+  }
+
+  private void addId(Hold hold, String id) {
+    hold.ids.add(id);
+    holdsById.put(id, hold);
+  }
+
+  /** A switch confirms many victims one after another, so each gain restarts the timeout. */
+  private void extendDeadline(Hold hold) {
+    long freeMbps = 0;
+    for (int link : hold.directedLinks) {
+      freeMbps += Math.min(hold.path.bandwidthMbps(), state.getBookings().getFreeMbps(link));
+    }
+    if (freeMbps > hold.freeMbps) {
+      hold.freeMbps = freeMbps;
+      hold.deadlineNanos = scheduler.getNanos() + VICTIM_TIMEOUT_NANOS;
     }
   }
 
@@ -282,23 +264,34 @@ final class Preemptor {
       return;
     }
     List<Hold> waiting = holds;
+    List<Hold> successors = new ArrayList<>();
     List<Runnable> deferredTasks = new ArrayList<>();
     holds = new ArrayList<>();
-    waiting.forEach(hold -> changeHeldBandwidth(hold, -1));
+    waiting.forEach(hold -> planner.changeHeldBandwidth(hold.path, hold.route, -1));
     for (Hold hold : waiting) {
       LinkBookings bookings = state.getBookings();
       boolean fits =
-          Arrays.stream(hold.links()).allMatch(link -> bookings.hasCapacity(link, hold.path()));
-      if (!fits && scheduler.getNanos() - hold.deadlineNanos() < 0) {
-        holds.add(hold);
-        changeHeldBandwidth(hold, 1);
-        schedulePoll();
+          Arrays.stream(Routes.getAllLinks(hold.route))
+              .allMatch(link -> bookings.hasCapacity(link, hold.path));
+      extendDeadline(hold);
+      hold.hasEnded =
+          hold.predecessor == null
+              ? fits || scheduler.getNanos() - hold.deadlineNanos >= 0
+              : hold.predecessor.hasEnded;
+      if (!hold.hasEnded) {
+        keepHold(hold);
         continue;
       }
-      hold.ids().stream().filter(id -> hold.equals(holdsById.get(id))).forEach(holdsById::remove);
-      deferredTasks.addAll(hold.deferredTasks());
-      hold.retry().accept(fits ? hold.route() : null);
+      hold.ids.forEach(id -> holdsById.remove(id, hold));
+      deferredTasks.addAll(hold.deferredTasks);
+      if (hold.predecessor == null) {
+        hold.retry.accept(fits ? hold.route : null);
+      } else {
+        successors.add(hold);
+      }
     }
+    // The selection of their victims must see all holds.
+    successors.forEach(hold -> hold.retry.accept(null));
     deferredCount -= deferredTasks.size();
     deferredTasks.forEach(Runnable::run);
   }

@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.Resize;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
@@ -75,18 +75,18 @@ final class RefusalDeferrals {
    * Returns {@code outcome} if it may be decided now, or {@code RELEASE_UNCONFIRMED}, or null after
    * arranging a call of {@code retry}, which must decide the request again.
    *
-   * @param record the reservation that the request resizes
+   * @param resize null unless the request resizes a reservation
    */
   @Nullable Outcome checkOutcome(
       PendingProposal pending,
       Request request,
-      @Nullable ReservationRecord record,
+      @Nullable Resize resize,
       Outcome outcome,
       Runnable retry) {
     if (outcome == Outcome.EGRESS_UNCONFIRMED) {
       return tryDeferForEgress(pending, retry) ? null : outcome;
     }
-    if (!mayDependOnRelease(request, record, outcome)) {
+    if (!mayDependOnRelease(request, resize, outcome)) {
       return outcome;
     }
     if (pending.deferral == null) {
@@ -96,8 +96,8 @@ final class RefusalDeferrals {
     long elapsedNanos = scheduler.getNanos() - deferral.startNanos();
     long remainingNanos = RELEASE_TIMEOUT_NANOS - elapsedNanos;
     if (scanCount > deferral.scanCount()) {
-      if (releases.recent().findFirstScan(request, record, outcome) > deferral.scanCount()) {
-        return releases.expired().findFirstScan(request, record, outcome) == NO_RELEASE
+      if (releases.recent().findFirstScan(request, resize, outcome) > deferral.scanCount()) {
+        return releases.expired().findFirstScan(request, resize, outcome) == NO_RELEASE
             ? outcome
             : Outcome.RELEASE_UNCONFIRMED;
       }
@@ -139,43 +139,37 @@ final class RefusalDeferrals {
   }
 
   /** A test without a scan of the records, which lets most refusals pass at once. */
-  private boolean mayDependOnRelease(
-      Request request, @Nullable ReservationRecord record, Outcome outcome) {
+  private boolean mayDependOnRelease(Request request, @Nullable Resize resize, Outcome outcome) {
     return switch (outcome) {
       case STATE_FULL, LABELS_EXHAUSTED -> state.findNextAwaitedSlot(0) >= 0;
       case NO_CAPACITY -> {
         if (state.findNextAwaitedSlot(0) < 0) {
           yield false;
         }
-        SwitchShortage shortage = findShortage(request, record);
+        SwitchShortage shortage = findShortage(request, resize);
         yield shortage == null
-            ? findRetiringLinks(request, record).findAny().isPresent()
+            ? findRetiringLinks(request, resize).findAny().isPresent()
             : shortage.endsWithConfirmations();
       }
       default -> false;
     };
   }
 
-  private static Demand getDemand(Request request, @Nullable ReservationRecord record) {
-    return record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand();
+  private static Demand getDemand(Request request, @Nullable Resize resize) {
+    return resize == null ? WireValues.decodeDemand(request.getDemand()) : resize.record().demand();
   }
 
-  private @Nullable SwitchShortage findShortage(
-      Request request, @Nullable ReservationRecord record) {
+  private @Nullable SwitchShortage findShortage(Request request, @Nullable Resize resize) {
+    LinkBookings bookings = state.getBookings();
+    PathRequirement path = RequestRules.createRequirement(request, resize);
     return SwitchShortage.findForRequest(
-        state.getBookings(), getDemand(request, record), request.getBandwidthMbps(), record);
-  }
-
-  private static PathRequirement createRequirement(
-      Request request, @Nullable ReservationRecord record) {
-    return PathRequirement.ofRequest(
-        getDemand(request, record), request.getBandwidthMbps(), record);
+        bookings, path, resize, link -> bookings.hasCapacity(link, path));
   }
 
   /** Returns the full links of a refusal that have room for it without the retiring bookings. */
-  private IntStream findRetiringLinks(Request request, @Nullable ReservationRecord record) {
+  private IntStream findRetiringLinks(Request request, @Nullable Resize resize) {
     Refusal refusal = request.getRefusal();
-    PathRequirement path = createRequirement(request, record);
+    PathRequirement path = RequestRules.createRequirement(request, resize);
     return IntStream.range(0, refusal.getFullLinksCount())
         .map(refusal::getFullLinks)
         .filter(link -> state.getBookings().fitsAfterConfirmations(link, path));
@@ -276,22 +270,22 @@ final class RefusalDeferrals {
      * Returns the first scan that found a release on which {@code refusal} may depend, or {@code
      * NO_RELEASE}.
      */
-    long findFirstScan(Request request, @Nullable ReservationRecord record, Outcome refusal) {
+    long findFirstScan(Request request, @Nullable Resize resize, Outcome refusal) {
       if (refusal == Outcome.STATE_FULL) {
         return slotScan;
       }
       if (refusal == Outcome.LABELS_EXHAUSTED) {
-        return getDemand(request, record).listDirections().stream()
+        return getDemand(request, resize).listDirections().stream()
             .mapToLong(direction -> scansBySource.getOrDefault(direction.source(), NO_RELEASE))
             .reduce(NO_RELEASE, Math::min);
       }
-      SwitchShortage shortage = findShortage(request, record);
+      SwitchShortage shortage = findShortage(request, resize);
       if (shortage != null) {
         return computeSwitchScan(shortage.switchIndex());
       }
       LinkBookings bookings = state.getBookings();
-      PathRequirement path = createRequirement(request, record);
-      return findRetiringLinks(request, record)
+      PathRequirement path = RequestRules.createRequirement(request, resize);
+      return findRetiringLinks(request, resize)
           .mapToLong(link ->
               bookings.hasFreeTransitRule(link, path)
                   ? Math.min(

@@ -1,6 +1,8 @@
 package org.netquorum.reservation.admission;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -25,6 +27,7 @@ import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.state.WireValues;
 import org.netquorum.reservation.wire.Refusal;
 import org.netquorum.reservation.wire.Request;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 import org.netquorum.runtime.ConnectionFences;
 
@@ -127,26 +130,18 @@ final class RequestRules {
               < idFences.getFence(idKey, fenceSequence, pending.getConnectionOrder());
       outcome =
           isBehindOthers ? Outcome.SUPERSEDED : writeChange(pending, request, record, isSuperseded);
-      ReservationRecord stored = record;
       // Searches and deferrals concern the values after an edit.
-      Request resolved = request;
-      if (record != null && request.hasEdit()) {
-        Resize resize = createResize(request, record);
-        record = resize.record();
-        resolved = request.toBuilder().setBandwidthMbps(resize.bandwidthMbps()).build();
-      }
-      if (outcome == Outcome.CONFLICT && trySearch(pending, request, stored)) {
+      Resize resize =
+          record != null && request.getKind() == Request.Kind.RESIZE && outcome != Outcome.APPLIED
+              ? createResize(request, record)
+              : null;
+      if (outcome == Outcome.CONFLICT && trySearch(pending, request, resize)) {
         return;
       }
       if (outcome == Outcome.NO_CAPACITY && request.hasRefusal() && !isSuperseded) {
-        outcome = preemptVictims(pending, request, createRequirement(request, stored), record);
-        if (outcome == null) {
-          return;
-        }
+        outcome = preemptVictims(pending, request, resize);
       }
-      outcome =
-          refusalDeferrals.checkOutcome(
-              pending, resolved, record, outcome, () -> restartRequest(pending, request));
+      outcome = checkRefusal(pending, request, resize, outcome);
       if (outcome == null) {
         return;
       }
@@ -169,50 +164,93 @@ final class RequestRules {
    * nor raises a fence, and leaves no history.
    */
   private @Nullable Outcome decideDryRun(PendingProposal pending, Request request) {
-    Outcome outcome =
-        writeChange(pending, request, state.findRecord(request.getId()), /* isSuperseded= */ false);
-    return refusalDeferrals.checkOutcome(
-        pending, request, /* record= */ null, outcome, () -> restartRequest(pending, request));
+    ReservationRecord record = state.findRecord(request.getId());
+    Outcome outcome = writeChange(pending, request, record, /* isSuperseded= */ false);
+    if (outcome == Outcome.APPLIED && record == null && !hasFreeBandwidth(request)) {
+      outcome = preemptVictims(pending, request, /* resize= */ null);
+    }
+    return checkRefusal(pending, request, /* resize= */ null, outcome);
+  }
+
+  private boolean hasFreeBandwidth(Request dryRun) {
+    PathRequirement path = createRequirement(dryRun, /* resize= */ null);
+    return Arrays.stream(Routes.getAllLinks(dryRun.getCandidates(0)))
+        .allMatch(link -> state.getBookings().hasCapacity(link, path));
+  }
+
+  /** Returns the outcome to log instead of {@code outcome}, or null if the request is deferred. */
+  private @Nullable Outcome checkRefusal(
+      PendingProposal pending,
+      Request request,
+      @Nullable Resize resize,
+      @Nullable Outcome outcome) {
+    if (outcome == null) {
+      return null;
+    }
+    return outcome == Outcome.NO_CAPACITY && request.getIgnoresUncertainLinks()
+        ? Outcome.CONFLICT
+        : refusalDeferrals.checkOutcome(
+            pending, request, resize, outcome, () -> restartRequest(pending, request));
   }
 
   /** Returns the outcome of a request that lacks bandwidth, or null if it is deferred. */
   private @Nullable Outcome preemptVictims(
-      PendingProposal pending,
-      Request request,
-      PathRequirement path,
-      @Nullable ReservationRecord record) {
+      PendingProposal pending, Request request, @Nullable Resize resize) {
+    PathRequirement path = createRequirement(request, resize);
     List<Integer> fullLinks = request.getRefusal().getFullLinksList();
     LinkBookings bookings = state.getBookings();
-    if (!PreemptiveSearch.mayHaveVictims(bookings, path)
-        || path.getPriority() < request.getHighestPriority()
-        || (request.hasEdit() && WireValues.decodeEdit(request.getEdit()).reroutes())
+    if (!PreemptiveSearch.mayPreempt(bookings, path, resize, request.getHighestPriority())
         || (!fullLinks.isEmpty()
             && fullLinks.stream()
-                .noneMatch(
-                    link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)))
-        || SwitchShortage.findForRequest(bookings, path.demand(), path.bandwidthMbps(), record)
-            != null
-        || (record == null && pending.getMemoryBudget().computeFreeBytes(state) <= 0)) {
+                .noneMatch(link ->
+                    bookings.hasCapacityAfterPreemption(link, path, path.getPriority() + 1)))) {
       return Outcome.NO_CAPACITY;
     }
-    Preemptor.Result result =
-        preemptor.preemptVictims(
-            pending,
+    return preemptor.preemptVictims(
+        pending,
+        new PreemptionPlanner.Winner(
             request.getId(),
             path,
-            route -> {
-              if (route == null) {
-                decideRequest(pending, request);
-              } else {
-                restartRequest(
-                    pending, request.toBuilder().clearRefusal().addCandidates(route).build());
-              }
-            });
-    return switch (result) {
-      case DEFERRED -> null;
-      case IMPOSSIBLE -> Outcome.NO_CAPACITY;
-      case INCONCLUSIVE -> Outcome.RELEASE_UNCONFIRMED;
-    };
+            /* isRestoration= */ false,
+            route -> previewChange(pending, request, resize, route)),
+        route -> {
+          if (route == null) {
+            decideRequest(pending, request);
+          } else {
+            restartRequest(pending, replaceSearch(request, route).build());
+          }
+        });
+  }
+
+  private static Request.Builder replaceSearch(Request request, Route route) {
+    return request.toBuilder().clearRefusal().clearCandidates().addCandidates(route);
+  }
+
+  /**
+   * Returns the outcome of {@code request} once {@code route} has the bandwidth. Writes nothing.
+   * The request has passed the checks that concern no path.
+   */
+  private Outcome previewChange(
+      PendingProposal pending, Request request, @Nullable Resize resize, Route route) {
+    if (resize == null) {
+      return createRecord(
+          pending,
+          replaceSearch(request, route).setDryRun(true).build(),
+          /* isSuperseded= */ false);
+    }
+    int[] links = Routes.getAllLinks(route);
+    return resize.keepsPath(state.getInventory(), link -> Ints.contains(links, link))
+        ? checkKeptPath(resize)
+        : pathRules.previewMove(
+            pending.getMemoryBudget(), resize.record(), resize.bandwidthMbps(), route);
+  }
+
+  private Outcome checkKeptPath(Resize resize) {
+    return SwitchShortage.findForKeptPath(
+                state.getBookings(), resize.record(), resize.bandwidthMbps())
+            == null
+        ? Outcome.APPLIED
+        : Outcome.NO_CAPACITY;
   }
 
   /** Decides a request that was deferred. Its earlier searches no longer count. */
@@ -365,13 +403,12 @@ final class RequestRules {
         request.hasEdit() ? WireValues.decodeEdit(request.getEdit()) : DemandEdit.NONE);
   }
 
-  /** {@code stored} is null in a reserve. */
-  private static PathRequirement createRequirement(
-      Request request, @Nullable ReservationRecord stored) {
-    return stored == null
+  /** {@code resize} is null in a reserve. */
+  static PathRequirement createRequirement(Request request, @Nullable Resize resize) {
+    return resize == null
         ? PathRequirement.ofRequest(
             WireValues.decodeDemand(request.getDemand()), request.getBandwidthMbps(), null)
-        : createResize(request, stored).getRequirement();
+        : resize.getRequirement();
   }
 
   private Outcome resizeRecord(PendingProposal pending, Request request, ReservationRecord stored) {
@@ -402,9 +439,7 @@ final class RequestRules {
       if (outcome == Outcome.APPLIED || !resize.isPathOptional()) {
         return outcome;
       }
-    } else if (SwitchShortage.findForRequest(
-            state.getBookings(), record.demand(), bandwidthMbps, record)
-        != null) {
+    } else if (checkKeptPath(resize) != Outcome.APPLIED) {
       return Outcome.NO_CAPACITY;
     }
     if (isEdited) {
@@ -471,16 +506,15 @@ final class RequestRules {
                 switchStates.getSwitchState(direction.source()) == SwitchState.UNREACHABLE);
   }
 
-  private boolean trySearch(
-      PendingProposal pending, Request request, @Nullable ReservationRecord record) {
+  private boolean trySearch(PendingProposal pending, Request request, @Nullable Resize resize) {
     // The origin has validated the endpoints only in its own inventory, which is also committed.
-    if (!hasCurrentInventory(request) || (record != null && !record.canAddPath())) {
+    if (!hasCurrentInventory(request) || (resize != null && !resize.record().canAddPath())) {
       return false;
     }
     LinkBookings bookings = state.getBookings();
     return searches.<Request>trySearch(
         pending,
-        search -> searchAgain(search, bookings, request, createRequirement(request, record)),
+        search -> searchAgain(search, bookings, request, createRequirement(request, resize)),
         searched -> decideRequest(pending, searched),
         () -> decideRequest(pending, request));
   }

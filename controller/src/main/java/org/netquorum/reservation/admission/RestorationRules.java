@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.Leg;
@@ -11,11 +12,9 @@ import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
-import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.Routes;
-import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Restore;
 import org.netquorum.reservation.wire.Route;
 
@@ -97,6 +96,19 @@ final class RestorationRules {
             != state.getInventory().getRevision()) {
       // The newer inventory may have a path.
       outcome = Outcome.CONFLICT;
+    } else if (candidates.isEmpty() && keepsPathOnFailure(change)) {
+      outcome =
+          change.getCause() == DecisionCause.LINK_SUSPECT.ordinal() && hasWorkingPath(record)
+              ? Outcome.CONFLICT
+              : preemptVictims(
+                  pending,
+                  preemptor
+                      .getPlanner()
+                      .createOptionalWinner(
+                          pending.getMemoryBudget(), record, change.getChangesStandby()));
+      if (outcome == null) {
+        return;
+      }
     } else if (candidates.isEmpty() && !change.getIsEviction() && hasWorkingPath(record)) {
       // The failure has ended, or the leader has not learned of it yet. The origin checks again.
       outcome = Outcome.CONFLICT;
@@ -164,16 +176,27 @@ final class RestorationRules {
         && candidates.contains(Routes.createRoute(path.links()));
   }
 
+  /** Returns whether a {@code change} without candidates only asks for a preemption. */
+  private static boolean keepsPathOnFailure(Restore.Change change) {
+    return isOptional(change)
+        || (change.getCause() == DecisionCause.SWITCH_FAULT.ordinal() && !change.getIsEviction());
+  }
+
   /** Returns whether the change is deferred. Otherwise the origin's next retry repeats this. */
   private boolean tryPreempt(PendingProposal pending, ReservationRecord record) {
-    return record.canAddPath()
-        && SwitchShortage.findForMove(state.getBookings(), record, record.bandwidthMbps()) == null
-        && preemptor.preemptVictims(
-                pending,
-                record.id(),
-                PathRequirement.ofMove(record, record.bandwidthMbps()),
-                route -> decideChange(pending, route == null ? List.of() : List.of(route)))
-            == Preemptor.Result.DEFERRED;
+    return preemptVictims(
+            pending,
+            preemptor.getPlanner().createRestorationWinner(pending.getMemoryBudget(), record))
+        == null;
+  }
+
+  /** Returns null if the change is deferred. */
+  private @Nullable Outcome preemptVictims(
+      PendingProposal pending, PreemptionPlanner.Winner winner) {
+    return preemptor.preemptVictims(
+        pending,
+        winner,
+        route -> decideChange(pending, route == null ? List.of() : List.of(route)));
   }
 
   private void writeDownReason(ReservationRecord record, DownReason reason) {

@@ -3,6 +3,7 @@ package org.netquorum.reservation.admission;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
@@ -75,15 +76,20 @@ public final class RestorationSimulator {
 
   /**
    * Applies the inventory change that {@code lastChunk} completes, which the state must not refuse.
-   * Returns the reservations whose paths it breaks.
+   * Returns the reservations whose paths it breaks, the highest priority first.
    */
   public List<ReservationRecord> applyChange(InventoryChunk lastChunk) {
     Inventory base = state.getInventory();
     log.getWriter().addInventoryChunk(/* originId= */ 0, lastChunk, /* accepted= */ true);
     log.endDecision();
     return findRecordsOnLinks(findDegradedLinks(base, state.getInventory()).stream()).stream()
-        .filter(record -> !pathRules.isValidPath(record.paths().getLast().links(), record.demand()))
+        .filter(record -> !isValidPath(record.paths().getLast(), record))
+        .sorted(Comparator.comparingInt(record -> record.demand().options().priority()))
         .toList();
+  }
+
+  boolean isValidPath(PathVersion path, ReservationRecord record) {
+    return pathRules.isValidPath(path.links(), record.demand());
   }
 
   /** Returns the directed links of {@code base} that {@code changed} removes or slows down. */

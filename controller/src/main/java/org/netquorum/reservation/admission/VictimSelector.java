@@ -33,8 +33,8 @@ final class VictimSelector {
   /** Bounds the decisions of one preemption. */
   static final int MAX_VICTIM_COUNT = 1024;
 
-  /** The result of {@link #selectVictims} if the path fits without the victims. */
-  static final int NO_LINK = -1;
+  /** {@code victimPriority} is the one that the link needs, or the winner's if none suffices. */
+  record ShortLink(int link, int victimPriority) {}
 
   /**
    * A reservation that may be preempted, with the short links of its current paths. The highest
@@ -57,20 +57,18 @@ final class VictimSelector {
       new Int2ObjectLinkedOpenHashMap<>();
   private final List<Candidate> victims = new ArrayList<>();
 
-  /** {@code winnerSlot} is -1 in a reserve. */
-  VictimSelector(
-      ReplicaState state,
-      PathRequirement path,
-      int winnerSlot,
-      Predicate<EncodedRecord> canConfirm) {
+  VictimSelector(ReplicaState state, PathRequirement path, Predicate<EncodedRecord> canConfirm) {
     this.state = state;
     this.path = path;
-    this.winnerSlot = winnerSlot;
+    winnerSlot = path.stored() == null ? -1 : path.stored().slot();
     this.canConfirm = canConfirm;
   }
 
-  /** Returns one of {@code directedLinks} that no selection makes fit, or {@link #NO_LINK}. */
-  int selectVictims(int[] directedLinks) {
+  /**
+   * Returns one of {@code directedLinks} that victims of {@code victimPriority} or lower cannot
+   * make fit, or null if the path fits without the selected victims.
+   */
+  @Nullable ShortLink selectVictims(int[] directedLinks, int victimPriority) {
     LinkBookings bookings = state.getBookings();
     for (int link : directedLinks) {
       long mbps = path.bandwidthMbps() - bookings.getFreeMbps(link) + bookings.getHeldMbps(link);
@@ -81,15 +79,17 @@ final class VictimSelector {
     for (int link : missingMbps.keySet().toIntArray()) {
       state.getIndex().forEachOnLink(link, slot -> addRecord(link, slot));
     }
+
     for (int link : missingMbps.keySet().toIntArray()) {
-      if (!coverLink(link)) {
-        return link;
+      int priority = coverLink(link);
+      if (priority < victimPriority) {
+        return new ShortLink(link, priority);
       }
     }
     // A later victim may cover the link of an earlier one too.
     victims.sort(Comparator.comparingInt(Candidate::rank).thenComparing(BY_BANDWIDTH));
     victims.removeIf(this::tryExempt);
-    return NO_LINK;
+    return null;
   }
 
   int[] listVictimSlots() {
@@ -159,7 +159,11 @@ final class VictimSelector {
     return 2 * record.getPriority() + (keepsPath ? 1 : 0);
   }
 
-  private boolean coverLink(int link) {
+  /**
+   * Returns the highest priority that it takes, or the winner's if the link still lacks bandwidth.
+   */
+  private int coverLink(int link) {
+    int highestPriority = PreemptiveSearch.NO_VICTIM_PRIORITY;
     List<Candidate> onLink =
         candidatesBySlot.values().stream()
             .filter(candidate -> candidate.links().contains(link))
@@ -176,10 +180,11 @@ final class VictimSelector {
         remaining.remove(victim);
         candidatesBySlot.remove(victim.slot());
         victims.add(victim);
+        highestPriority = rank / 2;
         addMissing(victim, -victim.bandwidthMbps());
       }
     }
-    return missingMbps.get(link) <= 0;
+    return missingMbps.get(link) <= 0 ? highestPriority : path.getPriority();
   }
 
   private boolean tryExempt(Candidate victim) {

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.inventory;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.admission.RestorationSimulator.Move;
 import org.netquorum.reservation.admission.RestorationSimulator.Result;
+import org.netquorum.reservation.restoration.SimulatedBackgroundSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
@@ -54,6 +56,7 @@ final class DetourPlanner {
   private Result result = Result.EMPTY;
   private List<Integer> degradedLinks = List.of();
   private int totalHopCount;
+  private RestorationImpact restorationImpact = RestorationImpact.NONE;
   private boolean lacksCapacity;
 
   /** The first reservation that may have a detour over links of unknown state. */
@@ -91,7 +94,7 @@ final class DetourPlanner {
    * Call it once. It plans nothing for a change that the state refuses for another reason, and
    * throws {@code INVALID_ARGUMENT} if there are too many detours.
    */
-  void planDetours(InventoryChange change) {
+  void planDetours(InventoryChange change, boolean isForced, boolean isDryRun) {
     InventoryChunk chunk =
         InventoryChunk.newBuilder()
             .setUploadId(Long.MIN_VALUE)
@@ -114,6 +117,26 @@ final class DetourPlanner {
         simulator.restoreRecords(
             broken,
             (bookings, record) -> findRoutes(changed.withAgesAt(arrivalNanos), bookings, record));
+    if (isForced || isDryRun || result.downRecords().isEmpty()) {
+      simulateRestoration(changed, base, isForced);
+    }
+  }
+
+  private void simulateRestoration(PathPlanner changed, Inventory base, boolean isForced) {
+    BitSet slots =
+        SimulatedBackgroundSearch.createSimulator(changed.withCutCache(), copy, budget, isCancelled)
+            .simulateAfterChange(
+                RestorationSimulator.findDegradedLinks(base, copy.getInventory()),
+                result.downRecords());
+    RestorationImpact impact = RestorationImpact.resolveSlots(result, slots, copy);
+    // A dry run must not look harmless if the change itself would be refused.
+    if (isForced || result.downRecords().isEmpty() || !impact.downRecords().isEmpty()) {
+      restorationImpact = impact;
+    }
+  }
+
+  RestorationImpact getRestorationImpact() {
+    return restorationImpact;
   }
 
   ChangeImpact getImpact() {
@@ -131,6 +154,11 @@ final class DetourPlanner {
           ("a detour for reservation \"%s\" would need links that are unreachable or whose state"
                   + " is older than 500 ms; retry, or set force")
               .formatted(uncertainId));
+    }
+    if (!allowsDown
+        && result.downRecords().isEmpty()
+        && !restorationImpact.downRecords().isEmpty()) {
+      return InventoryErrors.createDownError(Reason.NO_CAPACITY, restorationImpact.downRecords());
     }
     return allowsDown || result.downRecords().isEmpty()
         ? null

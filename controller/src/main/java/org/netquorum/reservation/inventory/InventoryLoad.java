@@ -49,6 +49,9 @@ final class InventoryLoad {
   /** The committed moves of all batches. */
   ChangeImpact batchImpact = ChangeImpact.NONE;
 
+  /** That of the last plan of detours. */
+  RestorationImpact restorationImpact = RestorationImpact.NONE;
+
   /** Its count when the last batches were planned. If they move nothing, no more are planned. */
   int movedCountBeforeBatches = -1;
 

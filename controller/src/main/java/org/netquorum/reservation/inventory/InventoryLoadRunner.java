@@ -224,7 +224,7 @@ final class InventoryLoadRunner {
     boolean isForced = load.isForced;
     CompletableFuture.supplyAsync(
             () -> {
-              detours.planDetours(change);
+              detours.planDetours(change, isForced, load.isDryRun);
               List<DetourPlan> batches = mayUseBatches ? detours.encodeBatches() : List.of();
               return batches.isEmpty() ? List.of(detours.encodePlan(isForced)) : batches;
             },
@@ -235,6 +235,7 @@ final class InventoryLoadRunner {
                 load.fail(Objects.requireNonNullElse(failure.getCause(), failure));
                 return;
               }
+              load.restorationImpact = detours.getRestorationImpact();
               // The dry run of a removal lists what that of a load would refuse.
               ApiException refusal =
                   load.isForced ? null : detours.findRefusal(load.isDryRun && isRemoval);
@@ -482,7 +483,8 @@ final class InventoryLoadRunner {
                 new InventoryUpdate(
                     load.base,
                     inventory,
-                    load.batchImpact.addLater(impact.withReleased(load.releasedIds)))));
+                    load.restorationImpact.applyTo(
+                        load.batchImpact.addLater(impact.withReleased(load.releasedIds))))));
   }
 
   private void replyWhenVisible(InventoryLoad load, long index, Runnable action) {

@@ -17,13 +17,11 @@ import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.Arguments;
-import org.netquorum.reservation.LeaderPathSearch;
 import org.netquorum.reservation.PathPlanner;
-import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.StateLimit;
-import org.netquorum.reservation.admission.FailureSimulator;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.request.ReservationReader;
+import org.netquorum.reservation.restoration.SimulatedBackgroundSearch;
 import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.runtime.Caller;
@@ -83,12 +81,7 @@ public final class FailureSimulations {
         .forEach(link -> failedLinks.set(link & ~1, (link | 1) + 1));
     PathPlanner failed = planner.assumeFailure(failedLinks::get).withCutCache();
     BitSet slots =
-        new FailureSimulator(
-                state,
-                start.budget(),
-                new LeaderPathSearch(failed, new ReservationCounters()),
-                failed.getStandbyPlanner()::planProtection,
-                isCancelled)
+        SimulatedBackgroundSearch.createSimulator(failed, state, start.budget(), isCancelled)
             .simulateFailure(failedLinks);
     int failedSwitch =
         scenario.getPort() == 0 ? state.getInventory().findSwitch(scenario.getSwitch()) : -1;

@@ -20,7 +20,9 @@ import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.SwitchShortage;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathQuery;
 import org.netquorum.routing.PathResult;
 
@@ -44,8 +46,23 @@ final class RefusalAnalysis {
 
   private final @Nullable String transitShortage;
 
+  /** Whether the figures include the bandwidth of lower priorities. */
+  private final boolean countsVictims;
+
+  private final PathPlanner.@Nullable Plan plan;
+
   /** {@code plan} is that of the refused attempt. */
   RefusalAnalysis(PathPlanner planner, WriteSearch search, PathPlanner.@Nullable Plan plan) {
+    this(planner, search, plan, search.mayPreempt());
+  }
+
+  private RefusalAnalysis(
+      PathPlanner planner,
+      WriteSearch search,
+      PathPlanner.@Nullable Plan plan,
+      boolean countsVictims) {
+    this.plan = plan;
+    this.countsVictims = countsVictims;
     this.planner = planner;
     this.search = search;
     blockingSwitchId = plan == null ? null : plan.blockingSwitchId();
@@ -59,7 +76,19 @@ final class RefusalAnalysis {
   }
 
   private @Nullable SwitchShortage findEndpointShortage(long bandwidthMbps) {
-    return SwitchShortage.findForRequest(bookings, demand, bandwidthMbps, search.getRecord());
+    PathRequirement path = getRequirement(bandwidthMbps);
+    return SwitchShortage.findForRequest(
+        bookings, path, search.resize(), link -> hasBandwidth(link, path));
+  }
+
+  private boolean hasBandwidth(int link, PathRequirement path) {
+    return countsVictims
+        ? bookings.hasCapacityAfterPreemption(link, path, path.getPriority() + 1)
+        : bookings.hasCapacity(link, path);
+  }
+
+  private boolean canAddPath(int link, PathRequirement path) {
+    return hasBandwidth(link, path) && bookings.hasLabelAndRule(link, path);
   }
 
   /** Describes a full switch among the links that stopped the search, or on the path it found. */
@@ -77,7 +106,7 @@ final class RefusalAnalysis {
   private @Nullable String findTransitShortage(int[] links, long bandwidthMbps) {
     PathRequirement path = getRequirement(bandwidthMbps);
     return Arrays.stream(links)
-        .filter(link -> bookings.hasCapacity(link, path))
+        .filter(link -> hasBandwidth(link, path))
         .filter(link -> !bookings.hasFreeTransitRule(link, path))
         .mapToObj(link ->
             new SwitchShortage.Table(
@@ -195,6 +224,11 @@ final class RefusalAnalysis {
         refusedMbps = testedMbps;
       }
     }
+    if (fittingMbps == search.bandwidthMbps() && countsVictims) {
+      // Admission could not use some victims, which the bookings do not show.
+      return new RefusalAnalysis(planner, search, plan, /* countsVictims= */ false)
+          .explainMissingCapacity();
+    }
     if (fittingMbps == search.bandwidthMbps()) {
       // A retry gets its stored refusal, also after the cause has ended.
       return blockingSwitchId == null && endpointShortage == null && transitShortage == null
@@ -224,7 +258,14 @@ final class RefusalAnalysis {
    * or null.
    */
   private int @Nullable [] findBestLinks(long bandwidthMbps) {
-    return switch (planner.findBestPath(bookings, getRequirement(bandwidthMbps))) {
+    PathRequirement path = getRequirement(bandwidthMbps);
+    if (countsVictims) {
+      Route route =
+          planner.findFreshRoute(
+              bookings, path, link -> canAddPath(link, path), /* isRestoration= */ false);
+      return route == null ? null : Routes.getAllLinks(route);
+    }
+    return switch (planner.findBestPath(bookings, path)) {
       case PathResult.Found(int[] links) -> links;
       case PathResult.FoundPair(int[] links, int[] standbyLinks) ->
           Ints.concat(links, standbyLinks);
@@ -260,7 +301,7 @@ final class RefusalAnalysis {
     }
     int[] path = widest == null ? findPathAvoiding(IntSet.of()) : widest;
     return Arrays.stream(path == null ? new int[0] : path)
-        .filter(link -> !bookings.hasCapacity(link, getRequirement(refusedMbps)))
+        .filter(link -> !hasBandwidth(link, getRequirement(refusedMbps)))
         .mapToObj(link -> ", limited by " + describeLink(selectFullDirection(link, refusedMbps)))
         .findFirst()
         .orElse("");
@@ -273,10 +314,12 @@ final class RefusalAnalysis {
   /** Returns the reverse of the forward {@code link} if only that direction lacks the bandwidth. */
   private int selectFullDirection(int link, long bandwidthMbps) {
     PathRequirement path = getRequirement(bandwidthMbps);
-    return bookings.hasCapacity(link, bandwidthMbps, path.heldPaths())
-            && !bookings.hasCapacity(link, path)
-        ? link ^ 1
-        : link;
+    boolean fitsForward =
+        countsVictims
+            ? bookings.getAttainableMbps(link, path.stored(), path.getPriority() + 1)
+                >= bandwidthMbps
+            : bookings.hasCapacity(link, bandwidthMbps, path.heldPaths());
+    return fitsForward && !hasBandwidth(link, path) ? link ^ 1 : link;
   }
 
   private static String describeFurtherCause(String cause, String message) {
@@ -287,7 +330,7 @@ final class RefusalAnalysis {
   private int @Nullable [] findWidePath(long bandwidthMbps) {
     PathRequirement path = getRequirement(bandwidthMbps);
     return findRequiredLinks(
-        link -> bookings.hasCapacity(link, path),
+        link -> hasBandwidth(link, path),
         link -> demandLinks.isRestricted(link) ? LinkState.DOWN : planner.getOptimisticState(link));
   }
 
@@ -301,7 +344,7 @@ final class RefusalAnalysis {
     while (path != null) {
       int previousCount = blockingLinks.size();
       Arrays.stream(path)
-          .filter(link -> !bookings.canAddPath(link, search.getRequirement()))
+          .filter(link -> !canAddPath(link, search.getRequirement()))
           .limit(MAX_BLOCKING_LINK_COUNT - previousCount)
           .forEach(blockingLinks::add);
       path = blockingLinks.size() == previousCount ? null : findPathAvoiding(blockingLinks);

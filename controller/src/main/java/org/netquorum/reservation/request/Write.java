@@ -10,6 +10,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.Arguments;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.PathPlanner.Plan;
@@ -90,6 +91,9 @@ final class Write implements ProposalTracker.Proposer {
   private @Nullable Demand demand;
   private long proposalNanos;
 
+  /** Whether it has tried to preempt on the fresh links, after a free path stayed uncertain. */
+  private boolean hasIgnoredUncertainLinks;
+
   /** The result of the last search that was proposed. */
   private @Nullable Plan proposedPlan;
 
@@ -160,7 +164,14 @@ final class Write implements ProposalTracker.Proposer {
         LinkBookings bookings = state.getBookings();
         Demand resolved = request.endpoints().findDemand(bookings.getInventory());
         if (resolved != null) {
-          search = new WriteSearch(bookings, resolved, request.bandwidthMbps(), null);
+          search =
+              new WriteSearch(
+                  bookings,
+                  resolved,
+                  request.bandwidthMbps(),
+                  null,
+                  request.grant().highestPriority(),
+                  /* ignoresUncertainLinks= */ false);
         }
       }
       if (search != null) {
@@ -364,9 +375,13 @@ final class Write implements ProposalTracker.Proposer {
 
   private WriteSearch createSearch(Demand searched) {
     Resize resize = findResize();
-    return resize == null
-        ? new WriteSearch(state.getBookings(), searched, request.bandwidthMbps(), null)
-        : new WriteSearch(state.getBookings(), searched, resize.bandwidthMbps(), resize);
+    return new WriteSearch(
+        state.getBookings(),
+        searched,
+        resize == null ? request.bandwidthMbps() : resize.bandwidthMbps(),
+        resize,
+        request.grant().highestPriority(),
+        /* ignoresUncertainLinks= */ false);
   }
 
   private boolean needsSearch(@Nullable Resize resize) {
@@ -424,7 +439,7 @@ final class Write implements ProposalTracker.Proposer {
       startSearch(search, /* isLong= */ true);
     } else if (plan.result() instanceof PathResult.StaleView
         && (resize == null || !resize.isPathOptional())) {
-      waitForFreshView(job.awaitedLinks);
+      waitForFreshView(search, job.awaitedLinks);
     } else {
       Inventory inventory = search.bookings().getInventory();
       int blockedSwitch =
@@ -442,11 +457,16 @@ final class Write implements ProposalTracker.Proposer {
     }
   }
 
-  private void waitForFreshView(int @Nullable [] awaitedLinks) {
+  private void waitForFreshView(WriteSearch search, int @Nullable [] awaitedLinks) {
     long ageNanos = getAgeNanos();
     if (ageNanos < PathPlanner.STALE_VIEW_TIMEOUT_NANOS) {
       context.counters().increment(Counter.STALE_VIEW);
       waitForSwitches(RETRY_DELAY_NANOS + ageNanos / 2, awaitedLinks);
+    } else if (!hasIgnoredUncertainLinks
+        && search.mayPreempt()
+        && state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION) {
+      hasIgnoredUncertainLinks = true;
+      startSearch(search.ignoreUncertainLinks(), /* isLong= */ false);
     } else {
       failWrite(
           WriteErrors.createStaleViewError(

@@ -123,7 +123,9 @@ final class WriteAttempts {
     if (search.getRecord() != null) {
       attempt.setDemand(WireValues.encodeDemand(search.demand()));
     }
-    return attempt.setInventoryRevision(plan.inventoryRevision());
+    return attempt
+        .setIgnoresUncertainLinks(search.ignoresUncertainLinks())
+        .setInventoryRevision(plan.inventoryRevision());
   }
 
   /** Makes {@code attempt} the current one, which {@link #sendCopy} sends. */

@@ -13,7 +13,6 @@ import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.Resize;
 import org.netquorum.reservation.state.Routes;
-import org.netquorum.reservation.wire.Route;
 import org.netquorum.routing.PathResult;
 import org.netquorum.routing.SearchBudget;
 import org.netquorum.runtime.WorkScheduler;
@@ -22,9 +21,16 @@ import org.netquorum.runtime.WorkScheduler;
  * The input of one search for a write. It runs on any thread.
  *
  * @param resize null in a reserve
+ * @param highestPriority that of the caller's token
+ * @param ignoresUncertainLinks whether it prefers a preemption on fresh links to a stale view
  */
 record WriteSearch(
-    LinkBookings bookings, Demand demand, long bandwidthMbps, @Nullable Resize resize) {
+    LinkBookings bookings,
+    Demand demand,
+    long bandwidthMbps,
+    @Nullable Resize resize,
+    int highestPriority,
+    boolean ignoresUncertainLinks) {
   private static final int SHORT_SEARCH_SWITCH_COUNT = 512;
 
   /** Concurrent writes are assumed to take up to this fraction of a link's capacity. */
@@ -38,6 +44,20 @@ record WriteSearch(
     return resize == null
         ? PathRequirement.ofRequest(demand, bandwidthMbps, null)
         : resize.getRequirement();
+  }
+
+  boolean mayPreempt() {
+    return PreemptiveSearch.mayPreempt(bookings, getRequirement(), resize, highestPriority);
+  }
+
+  WriteSearch ignoreUncertainLinks() {
+    return new WriteSearch(
+        bookings,
+        demand,
+        bandwidthMbps,
+        resize,
+        highestPriority,
+        /* ignoresUncertainLinks= */ true);
   }
 
   @Nullable ReservationRecord getRecord() {
@@ -75,28 +95,36 @@ record WriteSearch(
         () -> {
           PathPlanner.Plan plan =
               planner.planPath(bookings, getRequirement(), this::getContendedMbps);
-          return isDryRun && plan.result() instanceof PathResult.NoCapacity
-              ? previewPreemption(planner, plan)
+          boolean needsPreemption =
+              (isDryRun && plan.result() instanceof PathResult.NoCapacity)
+                  || (ignoresUncertainLinks && plan.result() instanceof PathResult.StaleView);
+          return needsPreemption && mayPreempt()
+              ? previewPreemption(planner, plan, isDryRun)
               : plan;
         });
   }
 
-  /** The leader searches for a preemption itself, but the reply to a dry run shows this plan. */
-  private PathPlanner.Plan previewPreemption(PathPlanner planner, PathPlanner.Plan refusal) {
+  /**
+   * Returns {@code refusal} if no preemption helps. The leader searches for a preemption itself,
+   * but the reply to a dry run shows the route of this plan.
+   */
+  private PathPlanner.Plan previewPreemption(
+      PathPlanner planner, PathPlanner.Plan refusal, boolean isDryRun) {
     PathRequirement path = getRequirement();
-    Route route =
-        PreemptiveSearch.mayHaveVictims(bookings, path)
-            ? PreemptiveSearch.findRoute(
+    PreemptiveSearch.Result found =
+        new PreemptiveSearch()
+            .findRoute(
                 bookings,
                 path,
-                fits -> planner.findFreshRoute(bookings, path, fits, /* isRestoration= */ false))
-            : null;
-    return route == null
+                fits -> planner.findFreshRoute(bookings, path, fits, /* isRestoration= */ false));
+    return found == null
         ? refusal
         : new PathPlanner.Plan(
             refusal.inventoryRevision(),
-            new PathResult.Found(Routes.getLinks(route)),
-            List.of(route),
+            isDryRun
+                ? new PathResult.Found(Routes.getLinks(found.route()))
+                : new PathResult.NoCapacity(new int[0]),
+            isDryRun ? List.of(found.route()) : List.of(),
             /* blockingSwitchId= */ null);
   }
 

@@ -15,6 +15,8 @@ import org.netquorum.reservation.StandbyPlanner;
 import org.netquorum.reservation.admission.PreemptiveSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.Routes;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.Scheduler;
 
@@ -113,7 +115,15 @@ final class RestorationPlanner {
           pairs == null
               ? planRecord(
                   bookings, record, controllerCount, /* isRetry= */ purpose != Purpose.RESTORATION)
-              : new Plan(record, pairs, /* mayHavePath= */ false));
+              : new Plan(
+                  record,
+                  pairs,
+                  /* mayHavePath= */ false,
+                  IntList.of(),
+                  DownReason.NO_CAPACITY,
+                  purpose == Purpose.PROTECTION
+                      && pairs.isEmpty()
+                      && mayPreemptForStandby(bookings, record)));
       limitNanos = plans.getLast().candidates().isEmpty() ? BATCH_NANOS : limitNanos;
     } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < limitNanos);
     return plans;
@@ -140,9 +150,27 @@ final class RestorationPlanner {
         : standbys.planBestPair(bookings, record);
   }
 
-  private boolean fitsAfterPreemption(LinkBookings bookings, ReservationRecord record) {
-    PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
+  /** The leader refuses a route across a drain, so this spares it the proposal. */
+  private boolean mayPreemptForStandby(LinkBookings bookings, ReservationRecord record) {
+    PathRequirement path = PathRequirement.ofProtection(record);
+    if (record.getStandbyPath() != null || !fitsAfterPreemption(bookings, record, path)) {
+      return false;
+    }
+    PreemptiveSearch.Result found =
+        new PreemptiveSearch()
+            .findRoute(
+                bookings,
+                path,
+                fits -> planner.findFreshRoute(bookings, path, fits, /* isRestoration= */ true));
+    return found != null
+        && !Routes.entersDrain(bookings.getInventory(), record, List.of(found.route()));
+  }
+
+  /** Only selects the changes to propose. The leader plans and checks the preemption. */
+  private boolean fitsAfterPreemption(
+      LinkBookings bookings, ReservationRecord record, PathRequirement path) {
     return PreemptiveSearch.mayHaveVictims(bookings, path)
+        && SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) == null
         && planner.findFreshRoute(
                 bookings,
                 path,
@@ -171,7 +199,9 @@ final class RestorationPlanner {
           blockingLinks.isEmpty()
               ? planner.findDownReason(bookings, record, restoration)
               : DownReason.NO_CAPACITY,
-          restoration.excludedFull() && fitsAfterPreemption(bookings, record));
+          restoration.excludedFull()
+              && fitsAfterPreemption(
+                  bookings, record, PathRequirement.ofMove(record, record.bandwidthMbps())));
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();

@@ -24,6 +24,7 @@ import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.ReservationCounters;
 import org.netquorum.reservation.ReservationCounters.Counter;
@@ -255,16 +256,16 @@ public final class Restorer
   private void retryWaitingRecords() {
     pathHealth.removeIncompletePathsBefore(scheduler.getNanos() - MISSING_RULE_TIMEOUT_NANOS);
     refusalCountsBySlot.clear();
-    waits.retainIf(this::mayBecomeDown);
+    waits.retainIf(this::mayWait);
     if (!hasBacklog()) {
       waits.forEachRecord(this::addAffected);
     }
   }
 
-  private boolean mayBecomeDown(ReservationRecord earlier) {
+  private boolean mayWait(ReservationRecord earlier) {
     ReservationRecord record = state.findSamePath(earlier);
     Kind kind = record == null ? Kind.NONE : pathHealth.selectAction(record).kind();
-    return kind == Kind.RESTORE || kind == Kind.EVICT;
+    return kind == Kind.RESTORE || kind == Kind.EVICT || kind == Kind.MOVE;
   }
 
   @Override
@@ -521,6 +522,13 @@ public final class Restorer
       RestorationAction action = pathHealth.selectAction(plan.record());
       if (action.cause() == DecisionCause.PROTECTION && plan.candidates().isEmpty()) {
         protectionRetries.recordFailure(plan.record().slot());
+        if (mayPreemptWhileActive(plan)) {
+          changes.add(
+              startChange(plan.record(), action)
+                  .setChangesStandby(true)
+                  .setMayPreempt(true)
+                  .build());
+        }
       } else if (action.kind() == Kind.PROTECT && !plan.candidates().isEmpty()) {
         changes.add(
             startChange(plan.record(), action)
@@ -530,6 +538,11 @@ public final class Restorer
       }
     }
     proposeChanges(inventoryRevision, changes);
+  }
+
+  /** A leader of release 0.4.0 would mark the record down if the preemption fails. */
+  private boolean mayPreemptWhileActive(Plan plan) {
+    return plan.mayPreempt() && state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION;
   }
 
   private void proposeRestorations(long inventoryRevision, List<Plan> plans) {
@@ -551,6 +564,14 @@ public final class Restorer
       return change.addAllCandidates(plan.candidates()).build();
     }
     counters.increment(Counter.RESTORE_NO_PATH);
+    if (action.kind() == Kind.MOVE) {
+      // A switch is also unreachable while it changes its owner, which must cost no victim.
+      return mayPreemptWhileActive(plan)
+              && (action.cause() == DecisionCause.LINK_SUSPECT
+                  || !waits.recordFailedSearch(record, scheduler.getNanos()))
+          ? change.setMayPreempt(true).build()
+          : null;
+    }
     DownReason reason = selectDownReason(plan, action);
     return reason == null
         ? null

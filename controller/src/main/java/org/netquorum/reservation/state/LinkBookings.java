@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -125,16 +126,18 @@ public final class LinkBookings {
    * Holds what {@code path} lacks on its forward {@code link}, or frees it if {@code sign} is -1.
    */
   public void changeHeldBandwidth(int link, PathRequirement path, int sign) {
-    changeHeldBandwidth(link, path.bandwidthMbps(), path.heldPaths(), sign);
+    changeHeldBandwidth(link, path, path.heldPaths(), sign);
     if (path.isBidirectional()) {
-      changeHeldBandwidth(link ^ 1, path.bandwidthMbps(), path.heldReversePaths(), sign);
+      changeHeldBandwidth(link ^ 1, path, path.heldReversePaths(), sign);
     }
   }
 
   private void changeHeldBandwidth(
-      int link, long bandwidthMbps, List<PathVersion> heldPaths, int sign) {
+      int link, PathRequirement path, List<PathVersion> heldPaths, int sign) {
     long sharedMbps = getSharedBookingMbps(link, heldPaths, heldPaths.size());
-    values[STRIDE * link + HELD_MBPS] += sign * (int) Math.max(0, bandwidthMbps - sharedMbps);
+    int addedMbps = sign * (int) Math.max(0, path.bandwidthMbps() - sharedMbps);
+    values[STRIDE * link + HELD_MBPS] += addedMbps;
+    priorities.addHold(link, path.getPriority(), addedMbps, inventory.getDirectedLinkCount());
   }
 
   /** Returns false if no record has {@code priority}. */
@@ -144,22 +147,34 @@ public final class LinkBookings {
 
   /**
    * Returns whether the link may take the path without its retiring bookings, and without the paths
-   * whose priority is {@code victimPriority} or lower. Labels and table entries are not preempted.
+   * and holds whose priority is {@code victimPriority} or lower. Labels and table entries are not
+   * preempted.
    */
   public boolean fitsAfterPreemption(int link, PathRequirement path, int victimPriority) {
-    return hasFreeLabel(link)
-        && (!path.isBidirectional() || hasFreeLabel(link ^ 1))
-        && hasFreeTransitRule(link, path)
-        && hasCapacity(
-            link,
-            path,
-            -getPreemptibleMbps(link, victimPriority),
-            -getPreemptibleMbps(link ^ 1, victimPriority));
+    return hasLabelAndRule(link, path) && hasCapacityAfterPreemption(link, path, victimPriority);
   }
 
-  private long getPreemptibleMbps(int link, int victimPriority) {
-    return getRetiringMbps(link)
-        + priorities.sumReservedMbps(link, victimPriority, getReservedMbps(link));
+  /** Like {@link #fitsAfterPreemption}, for the bandwidth alone. */
+  public boolean hasCapacityAfterPreemption(int link, PathRequirement path, int victimPriority) {
+    return getAttainableMbps(link, path.stored(), victimPriority) >= path.bandwidthMbps()
+        && (!path.isBidirectional()
+            || getAttainableMbps(link ^ 1, path.stored(), victimPriority) >= path.bandwidthMbps());
+  }
+
+  /** Returns the capacity less what others reserve or hold above {@code victimPriority}. */
+  public long getAttainableMbps(int link, @Nullable ReservationRecord winner, int victimPriority) {
+    long claimedMbps = getReservedMbps(link) + getHeldMbps(link);
+    long retainedMbps = claimedMbps - priorities.sumReservedMbps(link, victimPriority, claimedMbps);
+    if (winner != null && winner.demand().options().priority() < victimPriority) {
+      for (Leg leg : winner.legs()) {
+        PathVersion current = leg.getCurrentPath();
+        if (current != null && Ints.contains(current.links(), link)) {
+          retainedMbps -= winner.bandwidthMbps();
+          break;
+        }
+      }
+    }
+    return inventory.getCapacityMbps(link) - retainedMbps;
   }
 
   /** Returns the bandwidth of the current paths on the link. */
@@ -239,9 +254,13 @@ public final class LinkBookings {
    * Returns whether the link has the capacity and a label, and its target a rule, per direction.
    */
   public boolean canAddPath(int link, PathRequirement path) {
+    return hasCapacity(link, path) && hasLabelAndRule(link, path);
+  }
+
+  /** Like {@link #canAddPath}, whatever the bandwidth. */
+  public boolean hasLabelAndRule(int link, PathRequirement path) {
     return hasFreeLabel(link)
         && (!path.isBidirectional() || hasFreeLabel(link ^ 1))
-        && hasCapacity(link, path)
         && hasFreeTransitRule(link, path);
   }
 

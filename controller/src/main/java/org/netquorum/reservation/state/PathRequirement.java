@@ -13,7 +13,9 @@ import org.netquorum.model.ReservationRecord;
  * @param heldPaths the forward paths that its reservation already books
  * @param mayUseHeadroom whether it may take the table entries that are kept for moves
  * @param needsStandby whether only two disjoint paths meet it
- * @param preferredPaths the current paths, of which such a pair keeps the first that has a partner
+ * @param preferredPaths the current paths, of which such a pair keeps the first that has a partner.
+ *     A preemption prefers them to other paths whose victims have the same priority.
+ * @param stored the reservation before the change, or null in a reserve
  */
 public record PathRequirement(
     Demand demand,
@@ -22,7 +24,8 @@ public record PathRequirement(
     List<PathVersion> heldReversePaths,
     boolean mayUseHeadroom,
     boolean needsStandby,
-    List<PathVersion> preferredPaths) {
+    List<PathVersion> preferredPaths,
+    @Nullable ReservationRecord stored) {
 
   /**
    * Returns the requirement of a reserve, or that of one path of a resize, which is a move if it
@@ -43,7 +46,8 @@ public record PathRequirement(
         reversePaths,
         !paths.isEmpty() || !reversePaths.isEmpty(),
         /* needsStandby= */ record == null && demand.isProtected(),
-        List.of());
+        List.of(),
+        record);
   }
 
   public static PathRequirement ofMove(ReservationRecord record, long bandwidthMbps) {
@@ -54,7 +58,8 @@ public record PathRequirement(
         record.listHeldPaths(/* isReverse= */ true),
         /* mayUseHeadroom= */ true,
         /* needsStandby= */ false,
-        List.of());
+        List.of(),
+        record);
   }
 
   /** A standby path that replaces none keeps its table entries, so it may use no headroom. */
@@ -67,7 +72,13 @@ public record PathRequirement(
         record.listHeldPaths(/* isReverse= */ true),
         /* mayUseHeadroom= */ record.getStandbyPath() != null,
         /* needsStandby= */ true,
-        preferredPaths);
+        preferredPaths,
+        record);
+  }
+
+  /** Returns the requirement of a new standby path, which prefers to keep the primary one. */
+  public static PathRequirement ofProtection(ReservationRecord record) {
+    return ofPair(record, record.bandwidthMbps(), record.listCurrentPaths());
   }
 
   public PathRequirement withBandwidth(long newBandwidthMbps) {
@@ -78,7 +89,22 @@ public record PathRequirement(
         heldReversePaths,
         mayUseHeadroom,
         needsStandby,
-        preferredPaths);
+        preferredPaths,
+        stored);
+  }
+
+  /** Returns the requirement of a change of {@code storedRecord}, whose demand may differ. */
+  PathRequirement withStoredRecord(
+      ReservationRecord storedRecord, List<PathVersion> newPreferredPaths) {
+    return new PathRequirement(
+        demand,
+        bandwidthMbps,
+        heldPaths,
+        heldReversePaths,
+        mayUseHeadroom,
+        needsStandby,
+        newPreferredPaths,
+        storedRecord);
   }
 
   public int getPriority() {

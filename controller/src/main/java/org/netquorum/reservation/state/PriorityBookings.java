@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
 
 /**
- * The bandwidth of the current paths by directed link and priority. It omits the default priority,
- * so that plain reservations cost nothing here. Threads use it as they use {@link LinkBookings}.
+ * The bandwidth of the current paths and holds by directed link and priority. It omits the default
+ * priority, so that plain reservations cost nothing here. Threads use it as they use {@link
+ * LinkBookings}.
  */
 final class PriorityBookings {
   private static final int PRIORITY_COUNT = LOWEST_PRIORITY + 1;
@@ -33,7 +34,7 @@ final class PriorityBookings {
   /**
    * Returns the bandwidth of the priorities from {@code firstPriority} to the lowest.
    *
-   * @param totalMbps that of all current paths on the link
+   * @param totalMbps that of all current paths and holds on the link
    */
   long sumReservedMbps(int link, int firstPriority, long totalMbps) {
     int[] values = reservedMbps;
@@ -48,16 +49,28 @@ final class PriorityBookings {
     return includesDefault ? totalMbps - sumMbps : sumMbps;
   }
 
+  /** Counts a hold like the reservation that it becomes. A negative {@code mbps} removes it. */
+  void addHold(int link, int priority, int mbps, int directedLinkCount) {
+    if (priority != DEFAULT_PRIORITY) {
+      recordCounts[priority] += Integer.signum(mbps);
+      allocateValues(directedLinkCount)[PRIORITY_COUNT * link + priority] += mbps;
+    }
+  }
+
+  private int[] allocateValues(int directedLinkCount) {
+    if (reservedMbps.length < PRIORITY_COUNT * directedLinkCount) {
+      reservedMbps = Arrays.copyOf(reservedMbps, PRIORITY_COUNT * directedLinkCount);
+    }
+    return reservedMbps;
+  }
+
   /** Adds the record if {@code sign} is 1, and removes it if it is -1. */
   void addRecord(@Nullable EncodedRecord record, int sign, int directedLinkCount) {
     if (record == null || record.getPriority() == DEFAULT_PRIORITY) {
       return;
     }
     recordCounts[record.getPriority()] += sign;
-    if (reservedMbps.length < PRIORITY_COUNT * directedLinkCount) {
-      reservedMbps = Arrays.copyOf(reservedMbps, PRIORITY_COUNT * directedLinkCount);
-    }
-    int[] values = reservedMbps;
+    int[] values = allocateValues(directedLinkCount);
     for (int path = record.getFirstPath();
         path < record.getLength();
         path = record.getNextPath(path)) {

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.state;
 
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Demand;
 import org.netquorum.model.ReservationRecord;
@@ -53,14 +54,35 @@ public sealed interface SwitchShortage {
     }
   }
 
-  /** As {@link #findAtEndpoints} for a reserve, or for a resize, which moves only if it must. */
+  /** As {@link #findAtEndpoints} for a new reservation. */
+  static @Nullable SwitchShortage findForReserve(
+      LinkBookings bookings, Demand demand, long bandwidthMbps) {
+    return findAtEndpoints(bookings, demand, bandwidthMbps, null, /* addsPath= */ true);
+  }
+
+  /** As {@link #findAtEndpoints} for a resize on the current paths of {@code record}. */
+  static @Nullable SwitchShortage findForKeptPath(
+      LinkBookings bookings, ReservationRecord record, long bandwidthMbps) {
+    return findAtEndpoints(bookings, record.demand(), bandwidthMbps, record, /* addsPath= */ false);
+  }
+
+  /**
+   * As {@link #findAtEndpoints} for a request, which adds a path only if it must.
+   *
+   * @param resize null in a reserve
+   * @param hasBandwidth accepts the links that have room for {@code path}
+   */
   static @Nullable SwitchShortage findForRequest(
       LinkBookings bookings,
-      Demand demand,
-      long bandwidthMbps,
-      @Nullable ReservationRecord record) {
-    boolean addsPath = record == null || !bookings.fitsCurrentPath(record, bandwidthMbps);
-    return findAtEndpoints(bookings, demand, bandwidthMbps, record, addsPath);
+      PathRequirement path,
+      @Nullable Resize resize,
+      IntPredicate hasBandwidth) {
+    return findAtEndpoints(
+        bookings,
+        path.demand(),
+        path.bandwidthMbps(),
+        resize == null ? null : resize.record(),
+        resize == null || !resize.keepsPath(bookings.getInventory(), hasBandwidth));
   }
 
   /** As {@link #findAtEndpoints} for a move of {@code record}. */

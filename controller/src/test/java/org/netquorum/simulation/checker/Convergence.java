@@ -253,15 +253,11 @@ public final class Convergence {
             >= reservation.getBandwidthMbps();
   }
 
-  /** A standby path preempts nothing, and leaves the path in use where it is. */
+  /** Finds only standby paths that leave the path in use where it is. */
   private boolean lacksFeasibleStandby(
       Reservation reservation, Map<Integer, LinkBooking> bookings, FreeEntries entries) {
     List<Integer> path = dataPlane.getDirections(reservation);
-    IntPredicate isFree =
-        direction ->
-            hasFreeLabel(direction)
-                && ExactAdmission.getFreeMbps(bookings.get(direction))
-                    >= reservation.getBandwidthMbps();
+    IntPredicate isFree = direction -> fitsOnLink(reservation, direction, bookings);
     return reservation.getProtection() == Protection.STANDBY
         && !path.isEmpty()
         && dataPlane.computeMinDelayMicros(

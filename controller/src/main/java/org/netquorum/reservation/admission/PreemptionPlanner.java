@@ -1,0 +1,179 @@
+package org.netquorum.reservation.admission;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.DownReason;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.MemoryBudget;
+import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.Routes;
+import org.netquorum.reservation.wire.Route;
+import org.netquorum.routing.SearchBudget;
+
+/**
+ * Plans and makes the decisions of every preemption, in admission and in simulations. Invariant: no
+ * victim is touched unless the rules that later admit the winner accept its whole change.
+ */
+final class PreemptionPlanner {
+  /** For all detours of one preemption. Restoration finds those of the remaining victims. */
+  private static final int DETOUR_SEARCH_SWITCH_COUNT = 32_768;
+
+  /**
+   * The change that lacks bandwidth.
+   *
+   * @param isRestoration see {@link PathSearch#findRoute}
+   * @param preview returns the outcome of the change to a route once that has the bandwidth
+   */
+  record Winner(
+      String id, PathRequirement path, boolean isRestoration, Function<Route, Outcome> preview) {
+    /** Any thread. */
+    PreemptiveSearch.@Nullable Result findRoute(
+        PreemptiveSearch preemptiveSearch, PathSearch search, LinkBookings bookings) {
+      return preemptiveSearch.findRoute(
+          bookings, path, fits -> search.findRoute(bookings, path, fits, isRestoration));
+    }
+  }
+
+  sealed interface Plan {}
+
+  /** The winner is admitted once the victims of {@code selector} have left {@code route}. */
+  record Eviction(Route route, VictimSelector selector) implements Plan {}
+
+  /** Something other than bandwidth refuses the winner. */
+  record Refusal(Outcome outcome) implements Plan {}
+
+  /** The link needs higher victims than the search has assumed. */
+  record Shortage(VictimSelector.ShortLink shortLink) implements Plan {}
+
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final PathSearch search;
+  private final PathRules pathRules;
+  private final SwitchStateTable switchStates;
+
+  PreemptionPlanner(DecisionLog log, PathSearch search, SwitchStateTable switchStates) {
+    this.log = log;
+    this.search = search;
+    this.switchStates = switchStates;
+    state = log.getState();
+    pathRules = new PathRules(log, search::getVerifiedMtuBytes);
+  }
+
+  /** Returns the winner for the primary path of {@code record}, which is broken or down. */
+  Winner createRestorationWinner(MemoryBudget budget, ReservationRecord record) {
+    return new Winner(
+        record.id(),
+        PathRequirement.ofMove(record, record.bandwidthMbps()),
+        /* isRestoration= */ true,
+        route -> pathRules.previewMove(budget, record, record.bandwidthMbps(), route));
+  }
+
+  /**
+   * Returns the winner for a new standby path of an active {@code record}, or else for a move off a
+   * path that may work. Neither enters a drain. The search for a standby path may cross one, so
+   * that nothing is preempted while the end of a drain would give a better route.
+   */
+  Winner createOptionalWinner(MemoryBudget budget, ReservationRecord record, boolean isStandby) {
+    return new Winner(
+        record.id(),
+        isStandby
+            ? PathRequirement.ofProtection(record)
+            : PathRequirement.ofMove(record, record.bandwidthMbps()),
+        /* isRestoration= */ isStandby,
+        route ->
+            Routes.entersDrain(state.getInventory(), record, List.of(route))
+                ? Outcome.NO_CAPACITY
+                : pathRules.previewMove(budget, record, record.bandwidthMbps(), route));
+  }
+
+  /** Changes nothing. */
+  Plan planPreemption(Winner winner, PreemptiveSearch.Result found) {
+    Outcome outcome = winner.preview().apply(found.route());
+    if (outcome != Outcome.APPLIED) {
+      return new Refusal(outcome);
+    }
+    var selector = new VictimSelector(state, winner.path(), this::canConfirm);
+    VictimSelector.ShortLink shortLink =
+        selector.selectVictims(
+            listDirectedLinks(winner.path(), found.route()), found.victimPriority());
+    return shortLink == null ? new Eviction(found.route(), selector) : new Shortage(shortLink);
+  }
+
+  /** Counting on a record that is stuck would break the other victims at each retry, in vain. */
+  boolean canConfirm(EncodedRecord record) {
+    if (!isResponsive(record.getSource())
+        || (record.isBidirectional() && !isResponsive(record.getDestination()))) {
+      return false;
+    }
+    return record.getPathCount() <= record.getLegCount()
+        || Arrays.stream(record.decode().getCurrentLinks())
+            .map(state.getInventory()::getTarget)
+            .allMatch(this::isResponsive);
+  }
+
+  private boolean isResponsive(int switchIndex) {
+    return switchStates.getSwitchState(switchIndex) != SwitchState.UNREACHABLE
+        && !switchStates.hasCondition(switchIndex, SwitchCondition.UNANSWERED_BARRIER);
+  }
+
+  static int[] listDirectedLinks(PathRequirement path, Route route) {
+    int[] links = Routes.getAllLinks(route);
+    return path.isBidirectional()
+        ? Arrays.stream(links).flatMap(link -> IntStream.of(link, link ^ 1)).toArray()
+        : links;
+  }
+
+  /** Holds what {@code path} lacks on {@code route}, or frees it if {@code sign} is -1. */
+  void changeHeldBandwidth(PathRequirement path, Route route, int sign) {
+    for (int link : Routes.getAllLinks(route)) {
+      state.getBookings().changeHeldBandwidth(link, path, sign);
+    }
+  }
+
+  /**
+   * Moves each victim, or marks it down. The winner's bandwidth must be held.
+   *
+   * @param endDecision receives each victim as it was, and must end the open decision
+   */
+  void evictVictims(
+      MemoryBudget budget, VictimSelector selector, Consumer<ReservationRecord> endDecision) {
+    BooleanSupplier isExhausted = SearchBudget.createSwitchBudget(DETOUR_SEARCH_SWITCH_COUNT);
+    for (int slot : selector.listVictimSlots()) {
+      ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
+      Route detour = selector.findRemainingPath(victim, search);
+      if (detour == null && !isExhausted.getAsBoolean()) {
+        detour = SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
+      }
+      if (detour == null
+          || pathRules.moveRecord(
+                  budget, victim, victim.bandwidthMbps(), List.of(detour), /* isAwaited= */ false)
+              != Outcome.APPLIED) {
+        log.getWriter().addMarkDown(slot, DownReason.PREEMPTED);
+      }
+      endDecision.accept(victim);
+    }
+  }
+
+  private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {
+    LinkBookings bookings = state.getBookings();
+    PathRequirement path = PathRequirement.ofMove(victim, victim.bandwidthMbps());
+    return search.findRoute(
+        bookings,
+        path,
+        link -> !selector.isShortLink(victim, link) && bookings.canAddPath(link, path),
+        /* isRestoration= */ true);
+  }
+}

@@ -1,0 +1,517 @@
+package org.netquorum.reservation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.ApiException;
+import org.netquorum.api.FailureImpact;
+import org.netquorum.api.FailureScenario;
+import org.netquorum.api.Node;
+import org.netquorum.api.Reason;
+import org.netquorum.api.RemoveLinkRequest;
+import org.netquorum.api.Topology;
+import org.netquorum.model.DemandEdit;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DemandOptions.Protection;
+import org.netquorum.model.Grant;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SwitchCondition;
+import org.netquorum.reservation.inventory.ChangeImpact;
+import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.WriteRequest;
+import org.netquorum.reservation.wire.Request;
+import org.netquorum.runtime.Caller;
+
+/** Requests, restorations, dry runs, refusals, removals and simulations agree on a preemption. */
+class PreemptionPlanningTest {
+  private static final String[] TRIANGLE = {"a b 100 10", "a c 100 20", "c b 100 20"};
+  private static final String[] THREE_ROUTES = {
+    "a b 100 10", "a c 100 20", "c b 100 20", "a d 100 30", "d b 100 30"
+  };
+  private static final DemandEdit PROTECT =
+      new DemandEdit(null, null, Protection.STANDBY, null, null, false);
+
+  private ScriptedCluster cluster;
+  private long requestId;
+
+  private void startCluster(String... links) {
+    cluster = new ScriptedCluster(links);
+    cluster.leaderRepairs = true;
+  }
+
+  // WRONG-670
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void higherPriorityPreemptsTheWinnerOfAPreemptionInProgress(int silverPriority) {
+    startCluster("a b 100 10", "b c 100 10");
+    reservePath("bulk", "ab", 100, 7, 1000);
+    cluster.confirmsIngress = false;
+    submitReserve("silver", "ac", 100, createOptions(silverPriority), 1000, false);
+    cluster.advanceMillis(50);
+    var onFullLink = submitReserve("gold", "ab", 100, createOptions(0), 1000, false);
+    var onHeldLink = submitReserve("gold2", "bc", 100, createOptions(0), 1000, false);
+    cluster.advanceMillis(200);
+    cluster.confirmsIngress = true;
+    cluster.await(onFullLink);
+    cluster.await(onHeldLink);
+    assertEquals(List.of("bulk", "silver"), listDownIds());
+  }
+
+  @Test
+  void unreachableRoutePreventsNoPreemptionOnFreshLinks() {
+    startCluster(TRIANGLE);
+    reservePath("bulk", "ab", 100, 7, 1000);
+    cluster.setLinkState(1, LinkState.UNREACHABLE);
+    cluster.await(submitReserve("gold", "ab", 100, createOptions(0), 1000, true));
+    reservePath("gold", "ab", 100, 0, 1000);
+    assertArrayEquals(new int[] {0}, getRecord("gold").getCurrentPath().links());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedPreemptionBesideAnUnreachableRouteIsNoDefiniteRefusal(boolean isDryRun) {
+    startCluster("a b 100 10", "a c 100 20", "c b 100 20", "x a 100 10");
+    reservePath("stuck", "xb", 100, 7, 1000);
+    stopAnswers("x");
+    cluster.setLinkState(1, LinkState.UNREACHABLE);
+    cluster.assertRefused(
+        Reason.STALE_VIEW, submitReserve("gold", "ab", 100, createOptions(0), 1000, isDryRun));
+  }
+
+  // WRONG-671
+
+  @Test
+  void editOfPriorityAndBandwidthTakesTheLowestVictim() {
+    startCluster(TRIANGLE);
+    reservePath("service", "ab", 50, 7, 1000);
+    reservePath("priority2", "ab", 50, 2, 10);
+    reservePath("priority6", "cb", 100, 6, 20);
+    cluster.await(submitEdit("service", 100, new DemandEdit(null, 1, null, null, null, false)));
+    assertEquals(List.of("priority6"), listDownIds());
+  }
+
+  @Test
+  void stuckVictimDoesNotMakeAHigherOneOnItsLinkTheChoice() {
+    startCluster("a b 100 10", "a c 100 20", "c b 100 20", "x a 100 10");
+    reservePath("stuck", "xb", 50, 7, 1000);
+    reservePath("priority2", "ab", 50, 2, 10);
+    reservePath("priority6", "cb", 100, 6, 20);
+    stopAnswers("x");
+    reservePath("gold", "ab", 50, 0, 1000);
+    assertEquals(List.of("priority6"), listDownIds());
+  }
+
+  @Test
+  void protectedResizeKeepsItsStandbyPathAndSparesABystander() {
+    startCluster(THREE_ROUTES);
+    long revision = reservePath("bystander", "cb", 100, 4, 20);
+    reserveProtected("gold", 50);
+    reservePath("victim", "ab", 50, 4, 10);
+    cluster.await(submitEdit("gold", 60, DemandEdit.NONE));
+    assertEquals(List.of("victim"), listDownIds());
+    assertEquals(revision, getRecord("bystander").revision());
+  }
+
+  @Test
+  void newPairTakesAFreePartnerInsteadOfASecondVictim() {
+    startCluster(THREE_ROUTES);
+    reservePath("first", "ab", 100, 4, 10);
+    reservePath("second", "cb", 100, 4, 20);
+    reserveProtected("gold", 50);
+    assertEquals(1, listDownIds().size());
+  }
+
+  // WRONG-672
+
+  @Test
+  void editWithoutAFreeMeterTouchesNoVictimAndNamesTheMeters() {
+    startCluster(TRIANGLE);
+    reservePath("gold", "ab", 100, 1, 1000);
+    long revision = reservePath("bulk", "cb", 100, 7, 1000);
+    limitMeters("a", 1);
+    ApiException error = cluster.assertRefused(Reason.NO_CAPACITY, submitEdit("gold", 0, PROTECT));
+    assertTrue(error.getMessage().contains("max_meters"), error.getMessage());
+    assertEquals(revision, getRecord("bulk").revision());
+  }
+
+  @Test
+  void resizeOnItsOwnPathPreemptsWithoutAFreeMeter() {
+    startCluster("x a 100 10", "a b 100 10");
+    reservePath("gold", "xb", 50, 1, 1000);
+    reservePath("bulk", "ab", 50, 7, 1000);
+    limitMeters("x", 1);
+    cluster.await(submitEdit("gold", 100, DemandEdit.NONE));
+    assertEquals(List.of("bulk"), listDownIds());
+  }
+
+  @Test
+  void reserveWithoutMemoryForItsRecordTouchesNoVictim() {
+    startCluster("a b 100 10");
+    long revision = reservePath("bulk", "ab", 100, 7, 1000);
+    cluster.limitHeap(1);
+    var reply = submitReserve("gold", "ab", 100, createOptions(0), 1000, false);
+    cluster.advanceMillis(2000);
+    assertTrue(reply.isCompletedExceptionally());
+    assertEquals(revision, getRecord("bulk").revision());
+  }
+
+  @Test
+  void restorationOutlastsTheLongestFlowCacheLagOfItsVictim() {
+    startCluster(TRIANGLE);
+    reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("bulk", "cb", 100, 7, 1000);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(200);
+    long revision = getRecord("bulk").revision();
+    cluster.advanceMillis(3500);
+    assertEquals(Phase.ACTIVE, getRecord("gold").phase());
+    cluster.confirmsIngress = true;
+    assertEquals(List.of("bulk"), listDownIds());
+    assertEquals(revision, getRecord("bulk").revision());
+  }
+
+  @Test
+  void holdLastsWhileItsVictimsConfirmOneAfterAnother() {
+    startCluster(TRIANGLE);
+    reservePath("gold", "ab", 100, 0, 1000);
+    IntStream.range(0, 4).forEach(index -> reservePath("bulk" + index, "cb", 25, 7, 20));
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    for (int index = 0; index < 4; index++) {
+      cluster.advanceMillis(3000);
+      assertEquals(Phase.ACTIVE, getRecord("gold").phase());
+      ReservationRecord victim = getRecord("bulk" + index);
+      assertEquals(Phase.DOWN, victim.phase());
+      cluster
+          .replicas
+          .getLast()
+          .manager
+          .getInstallListener()
+          .onIngressConfirmed(victim.slot(), LegRole.FORWARD_PRIMARY, victim.revision());
+    }
+    cluster.advanceMillis(100);
+    assertArrayEquals(new int[] {2, 4}, getRecord("gold").getCurrentPath().links());
+  }
+
+  // WRONG-673
+
+  @Test
+  void forcedRemovalAndItsDryRunListTheVictimOfTheRestoration() {
+    startCluster(TRIANGLE);
+    reservePath("gold", "ab", 100, 1, 1000);
+    reservePath("bystander", "cb", 100, 4, 1000);
+    var expected = new ChangeImpact(List.of("gold"), 1, List.of("bystander"), 1);
+    assertEquals(expected, cluster.await(removeLink(1, false, true)).impact());
+    cluster.assertRefused(Reason.NO_CAPACITY, removeLink(1, false, false));
+    assertEquals(expected, cluster.await(removeLink(1, true, false)).impact());
+    assertEquals(List.of("bystander"), listDownIds());
+  }
+
+  @Test
+  void removalGivesTheOnlyDetourToTheHigherPriority() {
+    startCluster("a b 200 10", "a b 100 500");
+    reservePath("bulk", "ab", 100, 7, 1000);
+    reservePath("gold", "ab", 100, 0, 1000);
+    assertEquals(
+        List.of("bulk"),
+        cluster
+            .assertRefused(Reason.NO_CAPACITY, removeLink(1, false, false))
+            .getDetails()
+            .getDownIdsList());
+  }
+
+  @Test
+  void removalNeedsForceIfTheNewStandbyPathTakesAVictimDown() {
+    startCluster(THREE_ROUTES);
+    reserveProtected("gold", 50);
+    reservePath("bystander", "db", 100, 4, 30);
+    assertEquals(
+        List.of("bystander"),
+        cluster
+            .assertRefused(Reason.NO_CAPACITY, removeLink(2, false, false))
+            .getDetails()
+            .getDownIdsList());
+    assertEquals(
+        List.of("bystander"), cluster.await(removeLink(2, true, false)).impact().downIds());
+    assertEquals(List.of("bystander"), listDownIds());
+  }
+
+  // OUTAGE-674
+
+  @Test
+  void pathOnASuspectLinkPreemptsOnceTheUpgradeIsFinalized() throws IOException {
+    startCluster(TRIANGLE);
+    reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("bulk", "cb", 100, 7, 1000);
+    cluster.useFirstVersion();
+    cluster.setLinkState(0, LinkState.SUSPECT);
+    assertEquals(List.of(), listDownIds());
+    cluster.finalizeUpgrade();
+    assertEquals(List.of("bulk"), listDownIds());
+    assertArrayEquals(new int[] {2, 4}, getRecord("gold").getCurrentPath().links());
+  }
+
+  @Test
+  void pathOnASuspectLinkStaysIfThePreemptionFails() {
+    startCluster(TRIANGLE);
+    long revision = reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("stuck", "cb", 100, 7, 1000);
+    cluster.setReachable("c", false);
+    cluster.setLinkState(0, LinkState.SUSPECT);
+    assertEquals(List.of(), listDownIds());
+    assertEquals(revision, getRecord("gold").revision());
+  }
+
+  @Test
+  void uninstalledPathAcrossAFaultySwitchPreempts() {
+    startCluster("a c 100 10", "c b 100 10", "a b 100 50");
+    reservePath("bulk", "ab", 100, 7, 1000);
+    reservePath("other", "ab", 100, 7, 1000);
+    cluster.await(cluster.release("bulk"));
+    cluster.confirmsIngress = false;
+    submitReserve("gold", "ab", 100, createOptions(0), 1000, false);
+    cluster.advanceMillis(10);
+    stopAnswers("c");
+    assertEquals(List.of("other"), listDownIds());
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getInstallListener()
+        .onIngressConfirmed(
+            getRecord("other").slot(), LegRole.FORWARD_PRIMARY, getRecord("other").revision());
+    cluster.advanceMillis(100);
+    assertArrayEquals(new int[] {4}, getRecord("gold").getCurrentPath().links());
+  }
+
+  // OUTAGE-675
+
+  @Test
+  void standbyPathPreemptsAfterADrainButNotDuringIt() {
+    startCluster(THREE_ROUTES);
+    reservePath("bulk", "cb", 100, 7, 20);
+    long revision = reservePath("bystander", "db", 100, 4, 30);
+    reserveProtected("gold", 50);
+    setDrained(2, true);
+    assertEquals(List.of(), listDownIds());
+    assertNull(getRecord("gold").getStandbyPath());
+    setDrained(2, false);
+    assertEquals(List.of("bulk"), listDownIds());
+    assertArrayEquals(new int[] {2, 4}, getRecord("gold").getStandbyPath().links());
+    assertEquals(revision, getRecord("bystander").revision());
+  }
+
+  @Test
+  void editThatAsksForProtectionFailsWithoutAStandbyPath() {
+    startCluster(TRIANGLE);
+    reserveProtected("gold", 50);
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(1000);
+    cluster.assertRefused(Reason.NO_PATH, submitEdit("gold", 0, PROTECT));
+    cluster.await(submitEdit("gold", 60, DemandEdit.NONE));
+  }
+
+  // MINOR-676
+
+  @Test
+  void refusalStatesTheHighestBandwidthWithPreemption() {
+    startCluster("a b 100 10");
+    reservePath("bulk", "ab", 60, 7, 1000);
+    reservePath("plain", "ab", 30, 4, 1000);
+    ApiException error =
+        cluster.assertRefused(
+            Reason.NO_CAPACITY, submitReserve("r", "ab", 200, createOptions(4), 1000, true));
+    assertEquals(70, error.getDetails().getMaxBandwidthMbps());
+    cluster.assertRefused(
+        Reason.NO_CAPACITY, submitReserve("r", "ab", 71, createOptions(4), 1000, false));
+    reservePath("r", "ab", 70, 4, 1000);
+  }
+
+  @Test
+  void dryRunIsRefusedIfTheVictimCannotConfirm() {
+    startCluster("x a 100 10", "a b 100 10");
+    reservePath("stuck", "xb", 100, 7, 1000);
+    stopAnswers("x");
+    ApiException error =
+        cluster.assertRefused(
+            Reason.NO_CAPACITY, submitReserve("gold", "ab", 100, createOptions(0), 1000, true));
+    assertFalse(error.getMessage().contains("fits now"), error.getMessage());
+  }
+
+  @Test
+  void simulationMovesAPathOffABlockingLink() {
+    startCluster("a b 100 100", "a c 100 200", "c b 100 200", "x c 100 300", "x b 100 490");
+    reservePath("service", "ab", 100, 4, 400);
+    reservePath("temporary", "xb", 100, 4, 1000);
+    reservePath("other", "xb", 100, 4, 500);
+    cluster.await(cluster.release("temporary"));
+    assertEquals(List.of("service", "other"), simulateFirstLinkFailure().getMovedIdsList());
+    cluster.setLinkState(0, LinkState.DOWN);
+    assertEquals(List.of(), listDownIds());
+  }
+
+  @Test
+  void simulationCountsOnNoVictimThatCannotConfirm() {
+    startCluster("a b 100 10", "a c 100 20", "c b 100 20", "x c 100 10");
+    reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("stuck", "xb", 100, 7, 1000);
+    stopAnswers("x");
+    assertEquals(List.of("gold"), simulateFirstLinkFailure().getDownIdsList());
+    cluster.setLinkState(0, LinkState.DOWN);
+    assertEquals(List.of("gold"), listDownIds());
+  }
+
+  private static DemandOptions createOptions(int priority) {
+    return DemandOptions.DEFAULT.withPriority(priority);
+  }
+
+  /** {@code ends} names the source and the destination, such as "ab". */
+  private CompletableFuture<Optional<ReservationView>> submitReserve(
+      String id,
+      String ends,
+      long bandwidthMbps,
+      DemandOptions options,
+      long maxDelayMicros,
+      boolean isDryRun) {
+    var endpoints =
+        new WriteRequest.Endpoints(
+            ends.substring(0, 1), ends.substring(1), maxDelayMicros, null, options);
+    return submitWrite(
+        Request.Kind.RESERVE, id, bandwidthMbps, endpoints, DemandEdit.NONE, isDryRun);
+  }
+
+  private CompletableFuture<Optional<ReservationView>> submitEdit(
+      String id, long bandwidthMbps, DemandEdit edit) {
+    return submitWrite(Request.Kind.RESIZE, id, bandwidthMbps, null, edit, false);
+  }
+
+  private CompletableFuture<Optional<ReservationView>> submitWrite(
+      Request.Kind kind,
+      String id,
+      long bandwidthMbps,
+      WriteRequest.Endpoints endpoints,
+      DemandEdit edit,
+      boolean isDryRun) {
+    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    var request =
+        new WriteRequest(
+            kind,
+            id,
+            ++requestId,
+            0,
+            bandwidthMbps,
+            endpoints,
+            0,
+            0,
+            true,
+            edit,
+            isDryRun,
+            Grant.UNRESTRICTED,
+            reply::isCancelled);
+    cluster.replicas.get(1).writer.submitWrite(request, reply);
+    return reply;
+  }
+
+  /** Returns the revision. */
+  private long reservePath(
+      String id, String ends, long bandwidthMbps, int priority, long maxDelayMicros) {
+    cluster.await(
+        submitReserve(id, ends, bandwidthMbps, createOptions(priority), maxDelayMicros, false));
+    return getRecord(id).revision();
+  }
+
+  private void reserveProtected(String id, long bandwidthMbps) {
+    cluster.await(
+        submitReserve(
+            id,
+            "ab",
+            bandwidthMbps,
+            createOptions(1).withProtection(Protection.STANDBY),
+            1000,
+            false));
+  }
+
+  private CompletableFuture<InventoryUpdate> removeLink(
+      int port, boolean isForced, boolean isDryRun) {
+    var request =
+        RemoveLinkRequest.newBuilder()
+            .setSwitch("a")
+            .setPort(port)
+            .setForce(isForced)
+            .setDryRun(isDryRun);
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getInventoryLoader()
+        .removeLink(request.build(), cluster.takeFence(), reply);
+    return reply;
+  }
+
+  private void setDrained(int port, boolean isDrained) {
+    CompletableFuture<InventoryUpdate> reply = new CompletableFuture<>();
+    cluster
+        .replicas
+        .getFirst()
+        .manager
+        .getInventoryLoader()
+        .setDrained("a", port, isDrained, cluster.takeFence(), reply);
+    cluster.await(reply);
+  }
+
+  private FailureImpact simulateFirstLinkFailure() {
+    var scenario = FailureScenario.newBuilder().setSwitch("a").setPort(1).build();
+    return cluster.await(
+        cluster
+            .replicas
+            .getFirst()
+            .manager
+            .getSimulations()
+            .simulateFailure(Caller.LOCAL, scenario, Grant.UNRESTRICTED, () -> false));
+  }
+
+  private void limitMeters(String switchId, int count) {
+    cluster.await(
+        cluster.loadTopology(
+            Topology.newBuilder()
+                .addNodes(Node.newBuilder().setId(switchId).setMaxMeters(count))
+                .build()));
+  }
+
+  private void stopAnswers(String switchId) {
+    cluster.linkStates.setCondition(
+        cluster.getState().getInventory().findSwitch(switchId), SwitchCondition.UNANSWERED_BARRIER);
+  }
+
+  private ReservationRecord getRecord(String id) {
+    return cluster.getState().findRecord(id);
+  }
+
+  private List<String> listDownIds() {
+    cluster.advanceMillis(5000);
+    return cluster
+        .getState()
+        .copyRecords()
+        .filter(record -> record.phase() == Phase.DOWN)
+        .map(ReservationRecord::id)
+        .sorted()
+        .toList();
+  }
+}
