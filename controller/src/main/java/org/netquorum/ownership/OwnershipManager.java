@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.Member;
+import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.StateClass;
 import org.netquorum.ownership.wire.ControllerReport;
+import org.netquorum.ownership.wire.OwnershipCommand;
 import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.PeerHealth;
 import org.netquorum.runtime.Scheduler;
@@ -95,6 +98,38 @@ public final class OwnershipManager implements ConnectionListener {
   public void onSwitchDisconnected(int switchIndex) {
     connectedSwitches.clear(switchIndex);
     encodedConnections = null;
+  }
+
+  /**
+   * Continues above the generation of a lost history, whose clock was ahead of this one's. That
+   * ends once the switch has accepted an owner after the break, so an old cluster that still runs
+   * never takes a switch back. The session repeats its request if the proposal is lost.
+   */
+  @Override
+  public void onStaleGeneration(int switchIndex, long generation) {
+    Owner owner = owners.getOwner(switchIndex);
+    if (!reservations.awaitsLostLabels(switchIndex)
+        || owner.controllerId() != log.getLocalId()
+        || owner.incarnation() != log.getIncarnation()
+        || generation <= owner.epoch()
+        || generation > MAX_LOST_GENERATION) {
+      return;
+    }
+    OwnershipCommand.Builder command =
+        OwnershipCommand.newBuilder()
+            .setBasisIndex(owner.index())
+            .putEpochLowerBounds(
+                switchIndex, generation + AssignmentRound.REPLACEMENT_EPOCH_MARGIN);
+    command
+        .addAssignmentsBuilder()
+        .setControllerId(owner.controllerId())
+        .setIncarnation(owner.incarnation())
+        .addSwitchIndexes(switchIndex);
+    var _ =
+        log.propose(
+            StateClass.OWNERSHIP,
+            new long[] {OwnershipStateMachine.getKey(switchIndex)},
+            command.build().toByteString());
   }
 
   private void onTick() {
