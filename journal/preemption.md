@@ -38,6 +38,25 @@ The simulator's usual bandwidths marked 2 reservations as preempted in 6 seeds, 
 That was the checker: a `DOWN` reservation keeps the shared rules at its destination by design, and the other seeds had rarely ended with one. With those rules counted, the 13 pass.
 The final check now also fails if a `DOWN` reservation would fit by preempting.
 
+## One planner (0.4.1)
+
+Testers found seven bugs, WRONG-670 to MINOR-676, with one root: six places each predicted what admission would do. Now `PreemptionPlanner` takes a *winner*, which is a requirement and a preview of the rules that later admit it
+(`createRecord` as a dry run, or `previewMove`). It runs that preview, selects the victims, and evicts them. Admission, dry runs, `simulate` and the prediction of a removal all call it.
+Only the refusal figures and the origin's decision to propose cannot, since they run beside the state thread. They share its link test, `hasCapacityAfterPreemption`.
+
+| Question | Options | Choice |
+|---|---|---|
+| A higher priority meets a lower hold | Cancel the hold; or wait for it | Wait, with a hold of its own so that later requests cannot starve it. A cancelled winner would be refused after its victims had left. The price is up to one more wait for confirmations |
+| How the search sees holds | Ignore them, and let the selection fail; or count them by priority | By priority, in the table of the reservations. Ignoring them costs each concurrent winner a second search and selection |
+| The hold's timeout | 3 s plus the victims' own lag; or a constant above the longest lag and the write's timeout | The constant, 6 s, restarted by each gain. A request whose victims were interrupted in vain then gets no definite error |
+| A link needs higher victims than the bookings suggest | Take them; or search again | Search again, with that link allowed only from that priority. The first could take priority 2 although another route had 6 |
+| A forced removal breaks a high priority | Keep it from preempting; or predict the victims | Predict. A `DOWN` reservation preempts at its next retry anyway |
+
+The options that lost were reasoned about, not built.
+
+**Still approximate.** `max_bandwidth_mbps` counts victims that cannot confirm, and more than 1,024, unless the refused bandwidth itself would fit with them; then it counts no victims at all.
+A hold keeps only link bandwidth, so a concurrent write that takes the winner's last meter still interrupts its victims in vain.
+
 ## As built at commit 9f978fd3
 
 ### Priorities

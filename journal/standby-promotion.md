@@ -29,7 +29,7 @@ A route lists all paths that the record shall have, and `PathChange` derives the
 |---|---|
 | A standby path on a drain, with no other | Given up. Keeping it would block every drain on a ring, and the maintenance would break it anyway |
 | A resize that only one path can carry | Refused, unless the reservation is already unprotected. Otherwise a successful call would silently end the protection |
-| May a later standby path preempt? | No: it would stop working traffic for an idle path. A request may, since it is refused otherwise |
+| May a later standby path preempt? | At first no: it would stop working traffic for an idle path. A request may, since it is refused otherwise. [OUTAGE-675](bugs/OUTAGE-675-low-priority-keeps-standby-bandwidth.md) reversed that |
 | Which victim within one priority? | First those that keep a path. By size alone, a plain reservation went `DOWN` while an idle standby path stayed |
 | When is a missing standby path added? | After the promotion is confirmed, so that its rules do not delay that. It uses no headroom |
 

@@ -1,0 +1,20 @@
+# MINOR-676: refusals and `simulate` contradicted admission
+
+**Found by** an independent model tester of admission and restoration.
+
+**Symptom.** A refusal stated `max_bandwidth_mbps` 100, and 1,000 were admitted. An edit without a free meter always got "fits now". `simulate` predicted `DOWN` where restoration moved another path away.
+
+**Cause.** The figures ignored preemption, and had their own idea of when an edit adds a path. The simulator lacked the moves off blocking links.
+
+**Fix.** The figures use the link test of preemption, and `Resize` alone says whether a path is added. The simulator makes those moves with the policy of the real ones. See [one planner](../preemption.md#one-planner-041).
+
+**Tests.** In `PreemptionPlanningTest`: `refusalStatesTheHighestBandwidthWithPreemption`, `editWithoutAFreeMeterTouchesNoVictimAndNamesTheMeters`, `dryRunIsRefusedIfTheVictimCannotConfirm`, `simulationMovesAPathOffABlockingLink`, `simulationCountsOnNoVictimThatCannotConfirm`.
+
+**Cost.** A simulation searches once more for each reservation on a link that keeps another one down.
+
+| Other place | Result |
+|---|---|
+| A dry run whose victims cannot confirm | Succeeded; it now selects victims like the request |
+| `simulate` with victims or releases at unreachable sources | Counted them as free; fixed |
+| The wait for unconfirmed releases | Had its own requirement, without the standby path; fixed |
+| The figure beside victims that cannot confirm, or more than 1,024 | Still approximate |
