@@ -136,7 +136,8 @@ final class TenantRings {
   void captureRings(List<CapturedRing> result) {
     for (TenantRing entry : ringsByTenant.values()) {
       if (entry.captured == null) {
-        entry.captured = entry.ring.captureRing(eventClass, ByteString.copyFrom(entry.key.array()));
+        entry.captured =
+            entry.ring.captureRing(eventClass, ByteString.copyFrom(entry.key.duplicate()));
       }
       result.add(entry.captured);
     }
