@@ -95,10 +95,10 @@ class SwitchBookingsTest {
 
   @Test
   void declaredLimitSendsPathsElsewhereAndThenRefuses() throws Exception {
-    // Two entries are headroom.
+    // Three entries are headroom.
     for (String id : List.of("b", "d")) {
       loadNode(
-          "{'id': '%s', 'max_rules': %d}".formatted(id, readRuleBooking(id).getBookedCount() + 3));
+          "{'id': '%s', 'max_rules': %d}".formatted(id, readRuleBooking(id).getBookedCount() + 4));
     }
     try {
       reserve("first", 1, "--vlan 1").assertSuccess();
