@@ -128,6 +128,7 @@ class LinkProbeTest {
     deployment.getEvents().runFor(2 * PERIOD_MILLIS);
     assertEquals(List.of(VERIFIED, VERIFIED, VERIFIED), listVerifications());
     assertEquals(reservation.getRevision(), getReservation().getRevision());
+    assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
   }
 
   /** WRONG-641. */
