@@ -1,5 +1,7 @@
 package org.netquorum.inventory;
 
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +17,8 @@ public final class Drains {
 
   /** A drained switch, or the port that stores the drain of a link, which may be removed. */
   public record Element(int switchIndex, int port) {}
+
+  private static final IntSet NO_KEYS = IntSet.of();
 
   private final Inventory inventory;
   private final List<Element> elements = new ArrayList<>();
@@ -64,28 +68,37 @@ public final class Drains {
 
   /** Returns whether a path between these switches must avoid either direction of {@code link}. */
   public boolean containsLink(int link, int source, int destination) {
-    return links.get(link / 2)
+    return containsLink(link, source, destination, NO_KEYS);
+  }
+
+  /** Ignores the elements of {@code allowedKeys}, which come from {@link #collectDrained}. */
+  public boolean containsLink(int link, int source, int destination, IntSet allowedKeys) {
+    return (links.get(link / 2) && !allowedKeys.contains(link | 1))
         || (!switches.isEmpty()
             && link < inventory.getDirectedLinkCount()
-            && (isDrainedTransit(inventory.getSource(link), source, destination)
-                || isDrainedTransit(inventory.getTarget(link), source, destination)));
+            && (isDrainedTransit(inventory.getSource(link), source, destination, allowedKeys)
+                || isDrainedTransit(inventory.getTarget(link), source, destination, allowedKeys)));
   }
 
-  private boolean isDrainedTransit(int switchIndex, int source, int destination) {
-    return switches.get(switchIndex) && switchIndex != source && switchIndex != destination;
+  private boolean isDrainedTransit(
+      int switchIndex, int source, int destination, IntSet allowedKeys) {
+    return switches.get(switchIndex)
+        && switchIndex != source
+        && switchIndex != destination
+        && !allowedKeys.contains(2 * switchIndex);
   }
 
-  /** Returns the drained links and transit switches of {@code path}, which has directed links. */
-  private BitSet collectDrained(int[] path) {
-    BitSet drained = new BitSet();
+  /** Returns a key for each drained link and transit switch of the directed links {@code path}. */
+  public IntSet collectDrained(int[] path) {
+    IntSet drained = new IntArraySet();
     for (int hop = 0; hop < path.length; hop++) {
       if (links.get(path[hop] / 2)) {
-        drained.set(path[hop] | 1);
+        drained.add(path[hop] | 1);
       }
       if (hop > 0
           && path[hop] < inventory.getDirectedLinkCount()
           && switches.get(inventory.getSource(path[hop]))) {
-        drained.set(2 * inventory.getSource(path[hop]));
+        drained.add(2 * inventory.getSource(path[hop]));
       }
     }
     return drained;
@@ -93,12 +106,7 @@ public final class Drains {
 
   /** Returns whether {@code path} crosses a drained element that {@code otherPath} does not. */
   public boolean crossesFurtherDrain(int[] path, int[] otherPath) {
-    if (isEmpty()) {
-      return false;
-    }
-    BitSet drained = collectDrained(path);
-    drained.andNot(collectDrained(otherPath));
-    return !drained.isEmpty();
+    return !isEmpty() && !collectDrained(otherPath).containsAll(collectDrained(path));
   }
 
   public boolean crossesDrain(int[] path) {

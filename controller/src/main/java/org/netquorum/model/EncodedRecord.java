@@ -221,6 +221,18 @@ public sealed class EncodedRecord permits RecordBuffer {
     return getConfirmedRevision() == getRevision();
   }
 
+  /** See {@link ReservationRecord#arePathsConfirmed}. */
+  public final boolean arePathsConfirmed() {
+    for (LegRole role : LegRole.ALL) {
+      if (hasLeg(role)
+          && (!isLegActive(role)
+              || getPathRevision(getLastPath(role)) > getConfirmedRevision(role))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Returns whether a confirmation of {@code revision} may be logged. Without paths only the
    * current revision shows that the ingress has stopped, since a gate may have freed them.

@@ -238,6 +238,25 @@ public record ReservationRecord(
     return hasLeg;
   }
 
+  /** Returns whether only a resize can be unconfirmed: each leg has a confirmed current path. */
+  public boolean arePathsConfirmed() {
+    return legs.stream().allMatch(Leg::isPathConfirmed);
+  }
+
+  /**
+   * Returns whether each direction is active, and holds a confirmed primary path with segments.
+   * Another such path then needs only egress rules that exist.
+   */
+  public boolean holdsConfirmedSegments() {
+    return legs.stream()
+        .filter(leg -> !leg.role().isStandby())
+        .allMatch(leg ->
+            leg.isActive()
+                && leg.paths().stream()
+                    .anyMatch(path ->
+                        path.segments() != null && path.revision() <= leg.confirmedRevision()));
+  }
+
   /** Returns the paths of the first leg, which is the forward primary one of a whole record. */
   public List<PathVersion> paths() {
     return legs.getFirst().paths();

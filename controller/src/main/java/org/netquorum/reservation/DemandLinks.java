@@ -1,5 +1,6 @@
 package org.netquorum.reservation;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -12,7 +13,11 @@ import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathOverhead;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.ExcludedLinks;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.TableBookings;
 import org.netquorum.routing.Risk;
 
 /**
@@ -102,14 +107,43 @@ public final class DemandLinks {
     return isUnrestricted ? view : new ChangedLinkStates(view, this::isRestricted);
   }
 
-  /** An existing reservation uses as few drained links as it can, like damped ones. */
+  /** Returns {@code states} with the unsuitable links down. */
   public IntFunction<LinkState> restrictRestoration(IntFunction<LinkState> states) {
-    if (isUnrestricted) {
-      return states;
+    return isUnrestricted
+        ? states
+        : link -> isUnsuitable(link) ? LinkState.DOWN : states.apply(link);
+  }
+
+  /**
+   * Returns {@code states} with the unsuitable links down, and the drained ones too, except for the
+   * elements of {@code allowedKeys}; see {@link Drains#collectDrained}.
+   */
+  IntFunction<LinkState> restrictDrains(IntFunction<LinkState> states, IntSet allowedKeys) {
+    return restrictRestoration(
+        drains.isEmpty()
+            ? states
+            : link ->
+                drains.containsLink(link, demand.source(), demand.destination(), allowedKeys)
+                    ? LinkState.DOWN
+                    : states.apply(link));
+  }
+
+  /**
+   * Returns a test of the links that a further path of an existing reservation cannot use. A path
+   * without segments needs a rule of its own at each egress, so if an egress has fewer than {@code
+   * entryCount} free entries, those are the links whose MTU prevents segments.
+   */
+  IntPredicate createEgressShortageTest(
+      LinkBookings bookings, PathRequirement path, int entryCount) {
+    TableBookings tables = bookings.getTables();
+    IntPredicate isFull =
+        egress -> tables.getFreeCount(egress, TableKind.RULES, path.mayUseHeadroom()) < entryCount;
+    if (!tables.mayHaveLimits()
+        || !(isFull.test(demand.destination())
+            || (path.isBidirectional() && isFull.test(demand.source())))) {
+      return _ -> false;
     }
-    return link -> {
-      LinkState state = isUnsuitable(link) ? LinkState.DOWN : states.apply(link);
-      return state == LinkState.UP && isDrained(link) ? LinkState.DAMPED : state;
-    };
+    return link ->
+        !PathOverhead.allowsSegments(demand.options().payload(), view.getVerifiedMtuBytes(link));
   }
 }

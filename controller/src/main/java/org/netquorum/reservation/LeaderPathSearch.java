@@ -50,8 +50,10 @@ public record LeaderPathSearch(PathPlanner planner, ReservationCounters counters
   }
 
   @Override
-  public RestorationSimulator.RouteSource createDetourSearch(Inventory base, Inventory changed) {
-    PathPlanner detours = planner.assumeChange(base, changed);
+  public RestorationSimulator.RouteSource createDetourSearch(
+      Inventory base, Inventory changed, boolean isForced) {
+    PathPlanner assumed = planner.assumeChange(base, changed);
+    PathPlanner detours = isForced ? assumed : assumed.withoutFurtherDrains();
     return (bookings, record) -> detours.planRestoration(bookings, record, _ -> 0).candidates();
   }
 

@@ -3,18 +3,22 @@ package org.netquorum.reservation;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.SwitchStateTable;
@@ -63,12 +67,19 @@ public final class PathPlanner {
   private final SwitchStateTable switchStates;
   private final AvoidedSwitches avoidedSwitches;
   private final StandbyPlanner standbyPlanner;
+  private final boolean mayEnterDrains;
 
   public PathPlanner(
       Function<Inventory, PathFinder> pathFinders,
       LinkStateTable linkStates,
       SwitchStateTable switchStates) {
-    this(pathFinders, pathFinders, linkStates, switchStates, new AvoidedSwitches(switchStates));
+    this(
+        pathFinders,
+        pathFinders,
+        linkStates,
+        switchStates,
+        new AvoidedSwitches(switchStates),
+        /* mayEnterDrains= */ true);
   }
 
   /**
@@ -80,7 +91,9 @@ public final class PathPlanner {
       Function<Inventory, PathFinder> pairFinders,
       LinkStateTable linkStates,
       SwitchStateTable switchStates,
-      AvoidedSwitches avoidedSwitches) {
+      AvoidedSwitches avoidedSwitches,
+      boolean mayEnterDrains) {
+    this.mayEnterDrains = mayEnterDrains;
     this.pathFinders = pathFinders;
     this.linkStates = linkStates;
     this.switchStates = switchStates;
@@ -108,7 +121,19 @@ public final class PathPlanner {
         pathFinders,
         linkStates,
         switchStates,
-        avoidedSwitches);
+        avoidedSwitches,
+        mayEnterDrains);
+  }
+
+  /** Returns a planner for planned changes, which enter no drain that a path does not cross yet. */
+  public PathPlanner withoutFurtherDrains() {
+    return new PathPlanner(
+        pathFinders,
+        pathFinders,
+        linkStates,
+        switchStates,
+        avoidedSwitches,
+        /* mayEnterDrains= */ false);
   }
 
   /** Returns a planner for one search; see {@link LinkStateTable#withAgesAt}. */
@@ -117,7 +142,8 @@ public final class PathPlanner {
     LinkStateTable states = linkStates.withAgesAt(arrivalNanos);
     return states == linkStates
         ? this
-        : new PathPlanner(pathFinders, pathFinders, states, switchStates, avoidedSwitches);
+        : new PathPlanner(
+            pathFinders, pathFinders, states, switchStates, avoidedSwitches, mayEnterDrains);
   }
 
   /** Returns a planner that treats the directed links that {@code isFailed} selects as down. */
@@ -199,7 +225,8 @@ public final class PathPlanner {
   /**
    * Returns candidates like those of {@link #planPath} for a record that has no working path. If no
    * path is fresh, they may cross links whose last report is late, or that only one end can verify:
-   * such a path can at worst be broken too. A working standby path needs no search.
+   * such a path can at worst be broken too. They enter a drain only if there is no such path
+   * either. A working standby path needs no search.
    */
   public RestorationSearch planRestoration(
       LinkBookings bookings, ReservationRecord record, IntToLongFunction contendedMbps) {
@@ -208,19 +235,35 @@ public final class PathPlanner {
       return new RestorationSearch(
           List.of(promotion), /* excludedUncertain= */ false, /* excludedFull= */ false);
     }
-    boolean wasCurrent = linkStates.isCurrent();
     if (SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null) {
       return new RestorationSearch(
           List.of(), /* excludedUncertain= */ false, /* excludedFull= */ true);
     }
-    RestorationSearch fresh = findCandidates(bookings, record, contendedMbps, linkStates::getState);
+    RestorationSearch search =
+        findFreshOrLateCandidates(bookings, record, contendedMbps, /* entersDrains= */ false);
+    return search.candidates().isEmpty()
+            && mayEnterDrains
+            && !bookings.getInventory().getDrains().isEmpty()
+        ? findFreshOrLateCandidates(bookings, record, contendedMbps, /* entersDrains= */ true)
+        : search;
+  }
+
+  private RestorationSearch findFreshOrLateCandidates(
+      LinkBookings bookings,
+      ReservationRecord record,
+      IntToLongFunction contendedMbps,
+      boolean entersDrains) {
+    boolean wasCurrent = linkStates.isCurrent();
+    RestorationSearch fresh =
+        findCandidates(bookings, record, contendedMbps, linkStates::getState, entersDrains);
     return fresh.candidates().isEmpty() && (fresh.excludedUncertain() || !wasCurrent)
         ? new RestorationSearch(
             findCandidates(
                     bookings,
                     record,
                     contendedMbps,
-                    link -> getFallbackState(bookings.getInventory(), link))
+                    link -> getFallbackState(bookings.getInventory(), link),
+                    entersDrains)
                 .candidates(),
             /* excludedUncertain= */ true,
             fresh.excludedFull())
@@ -290,7 +333,7 @@ public final class PathPlanner {
 
     return !linkStates.isCurrent()
         || (failure.excludedUncertain()
-            && !findCandidates(bookings, record, _ -> 0, this::getOptimisticState)
+            && !findCandidates(bookings, record, _ -> 0, this::getOptimisticState, mayEnterDrains)
                 .candidates()
                 .isEmpty());
   }
@@ -316,39 +359,119 @@ public final class PathPlanner {
       LinkBookings bookings,
       ReservationRecord record,
       IntToLongFunction contendedMbps,
-      IntFunction<LinkState> viewStates) {
-    IntFunction<LinkState> states =
-        getDemandLinks(bookings.getInventory(), record.demand()).restrictRestoration(viewStates);
+      IntFunction<LinkState> viewStates,
+      boolean entersDrains) {
+    DemandLinks demandLinks = getDemandLinks(bookings.getInventory(), record.demand());
     boolean[] excludedFull = {false};
     PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
+    // A DOWN record keeps the egress entry of a path without segments, but an overbooked switch may
+    // refuse it.
+    boolean holdsEgressEntry = record.paths().isEmpty() && !record.legs().getFirst().sharesEgress();
+    IntPredicate lacksEgressEntry =
+        demandLinks.createEgressShortageTest(bookings, path, holdsEgressEntry ? 0 : 1);
+    boolean[] excludedSmallMtu = {false};
+    IntPredicate fits =
+        link -> {
+          boolean isSmall = lacksEgressEntry.test(link);
+          boolean isUsable = !isSmall && bookings.canAddPath(link, path);
+          excludedSmallMtu[0] |= isSmall;
+          excludedFull[0] |= !isUsable;
+          return isUsable;
+        };
+    PathVersion current = record.getCurrentPath();
+    int[] currentLinks = current == null ? IntArrays.EMPTY_ARRAY : current.links();
     SearchResult result =
-        findLinks(
-            bookings,
-            record.demand(),
-            link -> {
-              boolean fits = bookings.canAddPath(link, path);
-              excludedFull[0] |= !fits;
-              return fits;
-            },
-            states);
+        findLinksWithFewestDrains(
+            bookings, record.demand(), fits, viewStates, entersDrains ? null : currentLinks);
+    if (result.links() == null && holdsEgressEntry && excludedSmallMtu[0]) {
+      result =
+          findLinksWithFewestDrains(
+              bookings,
+              record.demand(),
+              link -> bookings.canAddPath(link, path),
+              viewStates,
+              entersDrains ? null : currentLinks);
+    }
+    int[] links = result.links();
+    if (links == null) {
+      return new RestorationSearch(List.of(), result.excludedUncertain(), excludedFull[0]);
+    }
+    IntFunction<LinkState> states = demandLinks.restrictDrains(viewStates, IntSet.of());
     return new RestorationSearch(
-        result.links() == null
-            ? List.of()
-            : addAlternative(result.links(), bookings, path, contendedMbps, states),
+        addAlternative(
+            links,
+            bookings,
+            path,
+            contendedMbps,
+            link -> lacksEgressEntry.test(link) ? LinkState.DOWN : states.apply(link)),
         result.excludedUncertain(),
         excludedFull[0]);
   }
 
   /**
-   * Links into an avoided switch count as full. A {@code NoCapacity} result omits them, since the
-   * state machine can check bookings but not the view.
+   * Returns a path that crosses no drained element that it could do without. A damped link is
+   * preferred to a drain.
+   *
+   * @param allowedPath the path whose drains the result may cross, or null to allow all drains
+   */
+  private SearchResult findLinksWithFewestDrains(
+      LinkBookings bookings,
+      Demand demand,
+      IntPredicate fits,
+      IntFunction<LinkState> states,
+      int @Nullable [] allowedPath) {
+    DemandLinks demandLinks = getDemandLinks(bookings.getInventory(), demand);
+    Drains drains = bookings.getInventory().getDrains();
+    if (drains.isEmpty()) {
+      return findLinks(bookings, demand, fits, demandLinks.restrictRestoration(states));
+    }
+    SearchResult result =
+        findLinks(bookings, demand, fits, demandLinks.restrictDrains(states, IntSet.of()));
+    if (result.links() != null || (allowedPath != null && !drains.crossesDrain(allowedPath))) {
+      return result;
+    }
+    result =
+        findLinks(
+            bookings,
+            demand,
+            fits,
+            allowedPath == null
+                ? demandLinks.restrictRestoration(states)
+                : demandLinks.restrictDrains(states, drains.collectDrained(allowedPath)));
+    int[] links = result.links();
+    if (links == null) {
+      return result;
+    }
+    for (int key : drains.collectDrained(links).toIntArray()) {
+      IntSet allowedKeys = drains.collectDrained(links);
+      if (allowedKeys.remove(key) && !allowedKeys.isEmpty()) {
+        links =
+            Objects.requireNonNullElse(
+                findLinks(bookings, demand, fits, demandLinks.restrictDrains(states, allowedKeys))
+                    .links(),
+                links);
+      }
+    }
+    return new SearchResult(links, result.excludedUncertain());
+  }
+
+  /**
+   * Links into an avoided switch count as full, like those that need an entry of a full egress. A
+   * {@code NoCapacity} result omits them, since the state machine can check bookings but not the
+   * view.
    */
   public PathResult findBestPath(LinkBookings bookings, PathRequirement path) {
     if (path.needsStandby()) {
       return standbyPlanner.findBestPair(bookings, path);
     }
     Demand demand = path.demand();
-    IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
+    IntPredicate entersAvoidedSwitch = createAvoidanceTest(bookings, demand);
+    IntPredicate isAvoided =
+        path.heldPaths().isEmpty() || path.heldPaths().getLast().segments() == null
+            ? entersAvoidedSwitch
+            : entersAvoidedSwitch.or(
+                getDemandLinks(bookings.getInventory(), demand)
+                    .createEgressShortageTest(bookings, path, /* entryCount= */ 1));
     PathQuery query = createQuery(demand, link -> bookings.canAddPath(link, path), isAvoided);
     PathResult result =
         pathFinders
@@ -427,15 +550,13 @@ public final class PathPlanner {
       return standbyPlanner.findFreshRoute(bookings, path, hasCapacity, isRestoration);
     }
     DemandLinks demandLinks = getDemandLinks(bookings.getInventory(), path.demand());
-    int[] links =
-        findLinks(
-                bookings,
-                path.demand(),
-                hasCapacity,
-                isRestoration
-                    ? demandLinks.restrictRestoration(linkStates::getState)
-                    : demandLinks.getRequestView()::getState)
-            .links();
+    SearchResult result =
+        isRestoration
+            ? findLinksWithFewestDrains(
+                bookings, path.demand(), hasCapacity, linkStates::getState, /* allowedPath= */ null)
+            : findLinks(
+                bookings, path.demand(), hasCapacity, demandLinks.getRequestView()::getState);
+    int[] links = result.links();
     return links == null ? null : Routes.createRoute(links);
   }
 

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Demand;
@@ -152,7 +153,7 @@ public final class StandbyPlanner {
    */
   public List<Route> planProtection(LinkBookings bookings, ReservationRecord record) {
     PathVersion primary = Objects.requireNonNull(record.getCurrentPath());
-    Route pair = findBackgroundRoute(bookings, record, primary);
+    Route pair = findBackgroundRoute(bookings, record, primary, () -> {});
     if (pair != null && Routes.isCurrentRoute(record, pair)) {
       return List.of();
     }
@@ -166,10 +167,24 @@ public final class StandbyPlanner {
     return candidates;
   }
 
-  /** Returns the best pair for {@code record}, whatever its current paths, or nothing. */
-  public List<Route> planBestPair(LinkBookings bookings, ReservationRecord record) {
-    Route pair = findBackgroundRoute(bookings, record, /* kept= */ null);
-    return pair == null ? List.of() : List.of(pair);
+  /**
+   * Returns the best pair for the active {@code record}, whatever its current paths, and then the
+   * best pair that keeps its primary path.
+   */
+  public PathPlanner.RestorationSearch planBestPairs(
+      LinkBookings bookings, ReservationRecord record) {
+    boolean[] excludedFull = {false};
+    Runnable onFullLink = () -> excludedFull[0] = true;
+    PathVersion primary = Objects.requireNonNull(record.getCurrentPath());
+    Route best = findBackgroundRoute(bookings, record, /* kept= */ null, onFullLink);
+    Route keeping =
+        best != null && Arrays.equals(Routes.getLinks(best), primary.links())
+            ? null
+            : findBackgroundRoute(bookings, record, primary, onFullLink);
+    return new PathPlanner.RestorationSearch(
+        Stream.of(best, keeping).filter(Objects::nonNull).distinct().toList(),
+        /* excludedUncertain= */ false,
+        excludedFull[0]);
   }
 
   /** Returns a search that knows no restrictions besides its arguments. */
@@ -187,7 +202,10 @@ public final class StandbyPlanner {
    * tested.
    */
   private @Nullable Route findBackgroundRoute(
-      LinkBookings bookings, ReservationRecord record, @Nullable PathVersion kept) {
+      LinkBookings bookings,
+      ReservationRecord record,
+      @Nullable PathVersion kept,
+      Runnable onFullLink) {
     Demand demand = record.demand();
     if (!record.canAddPath()
         || SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) != null
@@ -196,11 +214,20 @@ public final class StandbyPlanner {
       return null;
     }
     PathRequirement path = PathRequirement.ofPair(record, record.bandwidthMbps(), List.of());
+    IntPredicate lacksEgressEntry =
+        getDemandLinks(bookings, demand)
+            .createEgressShortageTest(bookings, path, /* entryCount= */ 1);
     PairSearch search =
         createAvoidingSearch(
             bookings.getInventory(),
             demand,
-            link -> bookings.canAddPath(link, path),
+            link -> {
+              boolean fits = bookings.canAddPath(link, path) && !lacksEgressEntry.test(link);
+              if (!fits) {
+                onFullLink.run();
+              }
+              return fits;
+            },
             getStableStates(bookings, demand));
     int[] partner = kept == null ? null : search.findPartner(kept.links());
     if (kept != null && partner != null) {

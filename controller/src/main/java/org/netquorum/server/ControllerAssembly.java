@@ -201,6 +201,7 @@ public final class ControllerAssembly {
             heaps::getSmallestHeap,
             backgroundPool,
             environment.createRandom());
+    reservations.setOwners(ownershipState);
     MigratingStateMachine migratingState = new MigratingStateMachine(reservationState);
     Admission admission =
         new Admission(

@@ -13,6 +13,7 @@ import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.inventory.InventoryUpdate;
 import org.netquorum.reservation.request.WriteRequest;
@@ -130,6 +131,20 @@ class RestorationProgressTest {
     assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
   }
 
+  /** Only the leader sees that x lacks room for segments, and b for a rule of the path's own. */
+  @Test
+  void brokenPathThatTheLeaderKeepsRefusingBecomesDown() {
+    ScriptedCluster cluster =
+        new ScriptedCluster("a b 10 1", "a x 10 2", "x b 10 2", "x c 10 1", "x d 10 1", "x e 10 1");
+    reservePath(cluster, "r", "a", "b", 1, 1000);
+    limitTable(cluster, "b", /* freeCount= */ 0);
+    limitTable(cluster, "x", /* freeCount= */ 1);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(3000);
+    assertEquals(Phase.DOWN, getRecord(cluster, "r").phase());
+  }
+
   @Test
   void detourReturnsToItsShorterPathIfItKeepsAnotherReservationDown() {
     ScriptedCluster cluster = createRing(600);
@@ -236,6 +251,19 @@ class RestorationProgressTest {
     cluster.advanceMillis(10_000);
     assertEquals(Phase.ACTIVE, getRecord(cluster, "r").phase());
     assertEquals(2, getRecord(cluster, "r").paths().size());
+  }
+
+  private static void limitTable(ScriptedCluster cluster, String switchId, int freeCount) {
+    int switchIndex = cluster.getState().getInventory().findSwitch(switchId);
+    int bookedCount =
+        cluster.getState().getBookings().getTables().getBookedCount(switchIndex, TableKind.RULES);
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getTableLimitListener()
+        .onTableLimitLearned(switchIndex, TableKind.RULES, bookedCount + freeCount);
+    cluster.advanceMillis(50);
   }
 
   private static ReservationRecord getRecord(ScriptedCluster cluster, String id) {

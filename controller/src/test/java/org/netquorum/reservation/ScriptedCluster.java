@@ -270,8 +270,9 @@ final class ScriptedCluster {
     }
 
     @Override
-    public RestorationSimulator.RouteSource createDetourSearch(Inventory base, Inventory changed) {
-      return search.createDetourSearch(base, changed);
+    public RestorationSimulator.RouteSource createDetourSearch(
+        Inventory base, Inventory changed, boolean isForced) {
+      return search.createDetourSearch(base, changed, isForced);
     }
 
     @Override

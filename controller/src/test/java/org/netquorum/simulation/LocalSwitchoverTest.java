@@ -67,6 +67,17 @@ class LocalSwitchoverTest extends ThreeRouteFixture {
   }
 
   @Test
+  void suspectLinkCausesASwitchoverWithoutAnyStateThread() {
+    deployment.getHosts().forEach(host -> host.getThread(ControllerThread.STATE).pause());
+
+    dataPlane.getCabling().setDropping(dataPlane.getSourcePort(2 * FIRST_LINK_OF_X), true);
+
+    deployment.getEvents().runFor(65_000);
+    losses.clear();
+    assertTransitSwitchesAfter(1000, "yy");
+  }
+
+  @Test
   void isolatedOwnersSwitchOverAndDoNotReturnOnAStaleView() {
     MEMBER_IDS.forEach(id -> deployment.getNetwork().isolateControllers(List.of(id)));
     deployment.getEvents().runFor(10_000);

@@ -66,7 +66,7 @@ class SegmentMutationTest {
           ~ LinkState state = linkStates.getState(link); ~ LinkState state = linkStates.getReportedState(link); \
           ~ SwitchoverTest ~ lastReportsSufficeToLeaveThePrimaryButNotToReturn ~ but was
           return by the logged confirmation ~ rules/PathPair \
-          ~ isStandbyDown || !isReturnDelayed ~ true \
+          ~ PathCondition.UP && !isReturnDelayed ~ PathCondition.UP \
           ~ SwitchoverTest ~ returnWaitsUntilARestartedSwitchHoldsTheRulesOfThePrimary ~ but was
           queue a switchover behind other changes ~ rules/Reconciler \
           ~ phase == EntryPriority.NEW && entry.isUrgent() ~ false \

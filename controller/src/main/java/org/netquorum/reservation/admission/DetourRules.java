@@ -76,7 +76,7 @@ final class DetourRules {
     Result searched =
         simulator.restoreRecords(
             unplanned.subList(0, searchCount),
-            pathSearch.createDetourSearch(base, simulator.getInventory()));
+            pathSearch.createDetourSearch(base, simulator.getInventory(), plan.getForce()));
     result.moves().addAll(searched.moves());
     result.downRecords().addAll(searched.downRecords());
     result.downRecords().addAll(unplanned.subList(searchCount, unplanned.size()));

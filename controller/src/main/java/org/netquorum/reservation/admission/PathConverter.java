@@ -130,8 +130,8 @@ final class PathConverter {
     EncodedRecord encoded = state.viewRecord(slot);
     if (encoded == null
         || !encoded.isLegActive(role)
-        || !encoded.isConfirmed()
-        || encoded.hasSegments(encoded.getLastPath(role)) == toSegments) {
+        || encoded.hasSegments(encoded.getLastPath(role)) == toSegments
+        || !encoded.arePathsConfirmed()) {
       return;
     }
     // The test precedes the decoding, since most per-hop paths stay so in each cycle.

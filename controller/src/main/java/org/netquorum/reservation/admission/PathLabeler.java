@@ -52,7 +52,12 @@ final class PathLabeler {
     int[] ingresses = new int[record != null ? 0 : demand.getDirectionCount()];
     Arrays.setAll(ingresses, index -> index == 0 ? demand.source() : demand.destination());
     PathVersion current = record == null ? null : record.getCurrentPath();
-    boolean replacesOneLabel = current != null && current.segments() == null;
+    // The confirmed path carries the packets until the current one is installed.
+    boolean replacesOneLabel =
+        record != null
+            && current != null
+            && current.segments() == null
+            && !record.holdsConfirmedSegments();
     boolean carriesSegments =
         (change.newLinks() == null || carriesSegments(demand, change.newLinks(), replacesOneLabel))
             && (change.newStandbyLinks() == null
@@ -73,7 +78,7 @@ final class PathLabeler {
 
   /**
    * Returns false if an egress lacks the entries that {@code SwitchShortage} cannot foresee: for a
-   * standby path without segments, and for such a path in a leg that has only shared egress rules.
+   * standby path without segments, and for such a path in a leg that has shared egress rules.
    */
   boolean fitsEgresses(ReservationRecord record, List<NewPath> paths, boolean mayUseHeadroom) {
     for (NewPath path : paths) {
@@ -81,7 +86,9 @@ final class PathLabeler {
       int egress =
           path.role().isReverse() ? record.demand().source() : record.demand().destination();
       if (path.segments() == null
-          && (path.role().isStandby() || (leg != null && leg.sharesEgress()))
+          && (path.role().isStandby()
+              || (leg != null && leg.sharesEgress())
+              || record.getDirection(path.role().isReverse()).holdsConfirmedSegments())
           && state.getBookings().getTables().getFreeCount(egress, TableKind.RULES, mayUseHeadroom)
               < paths.size() / record.demand().getDirectionCount()) {
         return false;

@@ -24,8 +24,12 @@ public interface PathSearch {
   /** Returns an empty list if there is no path. */
   List<Route> findRestorationRoutes(LinkBookings bookings, ReservationRecord record);
 
-  /** Returns the search of restoration in the network after a change of {@code base}. */
-  RestorationSimulator.RouteSource createDetourSearch(Inventory base, Inventory changed);
+  /**
+   * Returns the search of restoration in the network after a change of {@code base}. Only that of a
+   * forced change enters a drain.
+   */
+  RestorationSimulator.RouteSource createDetourSearch(
+      Inventory base, Inventory changed, boolean isForced);
 
   /** Returns whether fresh reports show each of the directed {@code links} as up. */
   boolean areLinksUp(int[] links);

@@ -113,10 +113,11 @@ final class DetourPlanner {
             .boxed()
             .toList();
     PathPlanner changed = planner.assumeChange(base, simulator.getInventory());
+    PathPlanner detours = isForced ? changed : changed.withoutFurtherDrains();
     result =
         simulator.restoreRecords(
             broken,
-            (bookings, record) -> findRoutes(changed.withAgesAt(arrivalNanos), bookings, record));
+            (bookings, record) -> findRoutes(detours.withAgesAt(arrivalNanos), bookings, record));
     if (isForced || isDryRun || result.downRecords().isEmpty()) {
       simulateRestoration(changed, base, isForced);
     }

@@ -101,7 +101,7 @@ final class InventoryErrors {
                 .formatted(
                     reason == Reason.NO_CAPACITY
                         ? "the detours lack bandwidth or table entries"
-                        : "no other path meets their max_delay_us",
+                        : "no other path meets their max_delay_us and avoids the drains",
                     formatIds(records)))
         .withDetails(details.build());
   }

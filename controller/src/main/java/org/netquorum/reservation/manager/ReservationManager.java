@@ -17,6 +17,7 @@ import org.netquorum.model.InstallListener;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.LostLabelListener;
 import org.netquorum.model.MissingRuleListener;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TableLimitListener;
 import org.netquorum.reservation.GatedLinkStates;
@@ -229,6 +230,11 @@ public final class ReservationManager {
                     sink));
     state.addListener(restorer);
     state.addDecisionListener(restorer);
+  }
+
+  /** See {@link Restorer#setOwners}. */
+  public void setOwners(OwnerTable owners) {
+    restorer.setOwners(owners);
   }
 
   /** See {@link WriteDispatcher#submitWrite}. Callable from any thread. */

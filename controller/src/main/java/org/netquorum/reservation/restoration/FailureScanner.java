@@ -8,12 +8,14 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.Member;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -51,6 +53,10 @@ public final class FailureScanner implements ReservationTable.Listener {
     /** Returns the first slot of this share that is at least {@code firstSlot}. */
     int findNextSlot(int firstSlot) {
       return firstSlot + Math.floorMod(rank - firstSlot, count);
+    }
+
+    boolean containsSlot(int slot) {
+      return slot % count == rank;
     }
   }
 
@@ -92,6 +98,7 @@ public final class FailureScanner implements ReservationTable.Listener {
   private final List<ReservationRecord> suspectedRecords = new ArrayList<>();
 
   private Share share = new Share(0, 1);
+  private @Nullable OwnerShare ownerShare;
   private long polledFailureCount;
   private long scannedChangeCount;
   private long nextRescanNanos;
@@ -129,8 +136,15 @@ public final class FailureScanner implements ReservationTable.Listener {
     scheduler.repeat(POLL_NANOS, this::poll);
   }
 
-  Share getShare() {
-    return share;
+  void setOwners(OwnerTable owners) {
+    ownerShare = new OwnerShare(owners, log.getLocalId());
+  }
+
+  /**
+   * Returns the share of the work that no other controller takes over, or null if there is none.
+   */
+  @Nullable Share findPlannedShare() {
+    return ownerShare == null ? share : ownerShare.findShare(state.getInventory());
   }
 
   int getLiveControllerCount() {
@@ -143,13 +157,14 @@ public final class FailureScanner implements ReservationTable.Listener {
     EncodedRecord after = change.getAfter();
     if (after == null || after.getPhase() == Phase.RELEASED) {
       removeCandidate(slot);
-    } else if (after.getPhase() == Phase.DOWN || (after.lacksStandby() && after.isConfirmed())) {
+    } else if (after.getPhase() == Phase.DOWN
+        || (after.lacksStandby() && after.arePathsConfirmed())) {
       candidates.set(slot);
     } else if (!after.isConfirmed() && !log.isReady()) {
       // A replay of the log has no view to test the path against.
       candidates.set(slot);
       needsScan = true;
-    } else if (!after.isConfirmed() && share.findNextSlot(slot) == slot) {
+    } else if (!after.isConfirmed() && share.containsSlot(slot)) {
       ReservationRecord record = Objects.requireNonNull(change.decodeAfter());
       if (pathHealth.needsPath(record)) {
         candidates.set(slot);
@@ -337,10 +352,12 @@ public final class FailureScanner implements ReservationTable.Listener {
     suspectedRecords.clear();
   }
 
-  /** A record may lack a standby path for long, and all controllers would repeat its search. */
+  /** A record may lack a standby path for long, so only one other controller repeats its search. */
   private void addSuspectedRecord(ReservationRecord record) {
     if (pathHealth.selectAction(record).cause() != DecisionCause.PROTECTION) {
       suspectedRecords.add(record);
+    } else if (findPlannedShare() instanceof Share planned && planned.containsSlot(record.slot())) {
+      sink.addAffected(record);
     }
   }
 

@@ -16,7 +16,9 @@ import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
+import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.TableKind;
 import org.netquorum.reservation.AvoidedSwitches;
 import org.netquorum.reservation.restoration.RestorationAction.Kind;
 import org.netquorum.reservation.state.ExcludedLinks;
@@ -85,12 +87,15 @@ public final class PathHealth {
         return new RestorationAction(Kind.MOVE, DecisionCause.SWITCH_FAULT, blockedLink);
       }
     }
+    if (!isConfirmed && canShareEgress(record, path)) {
+      return new RestorationAction(Kind.MOVE, DecisionCause.SWITCH_FAULT);
+    }
     int suspectLink = findSuspectLink(path);
     if (suspectLink != RestorationAction.NO_LINK) {
       return new RestorationAction(Kind.MOVE, DecisionCause.LINK_SUSPECT, suspectLink);
     }
     // The rules of a new standby path must not delay the change before it.
-    return standby == null && record.demand().isProtected() && record.isConfirmed()
+    return standby == null && record.demand().isProtected() && record.arePathsConfirmed()
         ? new RestorationAction(Kind.PROTECT, DecisionCause.PROTECTION)
         : RestorationAction.NONE;
   }
@@ -186,10 +191,35 @@ public final class PathHealth {
             || exceedsDelay(record, path));
   }
 
-  /** Returns whether an endpoint of the record is overbooked, which no other path can avoid. */
-  boolean hasOverbookedEndpoint(ReservationRecord record) {
-    return bookings.get().isOverbooked(record.demand().source())
-        || bookings.get().isOverbooked(record.demand().destination());
+  /** Returns whether an endpoint of the active record is overbooked, and no other path can help. */
+  boolean hasUnavoidableShortage(ReservationRecord record) {
+    return (bookings.get().isOverbooked(record.demand().source())
+            || bookings.get().isOverbooked(record.demand().destination()))
+        && !canShareEgress(record, record.paths().getLast());
+  }
+
+  /**
+   * Returns whether {@code path} needs a rule of an overbooked egress, whereas a path with segments
+   * would use rules that the egress has.
+   */
+  private boolean canShareEgress(ReservationRecord record, PathVersion path) {
+    return path.segments() == null
+        && (exceedsRuleLimit(record.demand().destination())
+            || (record.isBidirectional() && exceedsRuleLimit(record.demand().source())))
+        && record.holdsConfirmedSegments()
+        && record.paths().stream().noneMatch(held -> isIncomplete(record, held));
+  }
+
+  private boolean exceedsRuleLimit(int switchIndex) {
+    return bookings
+            .get()
+            .getTables()
+            .getFreeCount(switchIndex, TableKind.RULES, /* mayUseHeadroom= */ true)
+        < 0;
+  }
+
+  private boolean isIncomplete(ReservationRecord record, PathVersion path) {
+    return incompletePaths.containsKey(new PathId(record.slot(), path.revision()));
   }
 
   /** Returns whether the record has a path, and its destination can be expected to take another. */
@@ -234,9 +264,17 @@ public final class PathHealth {
   private boolean cannotDeliver(ReservationRecord record, PathVersion path) {
     return findLink(path, this::dropsPackets) != RestorationAction.NO_LINK
         || exceedsDelay(record, path)
-        || incompletePaths.containsKey(new PathId(record.slot(), path.revision()))
+        || isIncomplete(record, path)
         || (path.revision() > record.confirmedRevision()
-            && bookings.get().crossesOverbookedSwitch(path.links()));
+            && bookings.get().crossesOverbookedSwitch(path.links())
+            && (path.equals(record.getCurrentPath()) || canConfirmPaths(record)));
+  }
+
+  /** An earlier path may forward, and be unconfirmed only because an ingress has no owner. */
+  private boolean canConfirmPaths(ReservationRecord record) {
+    return record.listDirections().stream()
+        .allMatch(direction ->
+            switchStates.getSwitchState(direction.demand().source()) == SwitchState.REACHABLE);
   }
 
   /** A removed link forwards until it is unplugged. */

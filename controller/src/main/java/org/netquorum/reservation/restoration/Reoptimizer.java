@@ -3,6 +3,8 @@ package org.netquorum.reservation.restoration;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,8 @@ import org.netquorum.reservation.wire.Route;
  *
  * <p>No move enters a drain, and all but the last kind lower the triple of drains, delay and hops,
  * so paths cannot oscillate. A protected record compares its primary path first, and then its
- * standby path. See journal/drains-and-reoptimization.md.
+ * standby path. A record that meets an obstacle stays pending in the sweep, whatever event ends
+ * that. See journal/drains-and-reoptimization.md.
  */
 final class Reoptimizer {
   static final long PERIOD_NANOS = 250_000_000L;
@@ -77,6 +80,7 @@ final class Reoptimizer {
   private long seenInventoryRevision;
   private long seenChangeCount;
   private long seenSequence;
+  private BitSet seenAvoidedSwitches = new BitSet();
   private FailureScanner.@Nullable Share seenShare;
 
   Reoptimizer(
@@ -92,17 +96,22 @@ final class Reoptimizer {
   }
 
   /**
-   * Passes the next slots to search for. Those on blocking links may belong to any share. Call it
-   * at most once per {@link #PERIOD_NANOS}.
+   * Passes the next slots to search for. Those on blocking links may belong to any share, and are
+   * the only ones if {@code share} is null. Call it at most once per {@link #PERIOD_NANOS}.
    */
-  void selectSlots(long nanos, FailureScanner.Share share, IntConsumer onSelected) {
+  void selectSlots(
+      long nanos,
+      FailureScanner.@Nullable Share share,
+      int controllerCount,
+      IntConsumer onSelected) {
     long decisionCount = state.getLastSequence() - seenSequence;
     boolean isLogBusy =
         (double) decisionCount * PERIOD_NANOS
             > (double) BUSY_DECISIONS_PER_PERIOD * (nanos - nowNanos);
     seenSequence += decisionCount;
     nowNanos = nanos;
-    remainingMoveCount = Math.ceilDiv(CLUSTER_MOVES_PER_CALL, share.count());
+    remainingMoveCount =
+        Math.ceilDiv(CLUSTER_MOVES_PER_CALL, share == null ? controllerCount : share.count());
     pollChanges(share);
     if (blockingSlots.isEmpty()) {
       blockingLinks = nextBlockingLinks;
@@ -112,6 +121,9 @@ final class Reoptimizer {
     }
     takeSlots(blockingSlots, RESULTS_PER_CALL, onSelected);
     int movableCount = takeSlots(postponedSlots, remainingMoveCount, onSelected);
+    if (share == null) {
+      return;
+    }
     if (movableCount < remainingMoveCount) {
       takeSlots(drainedSlots, Math.max(RESULTS_PER_CALL, remainingMoveCount), onSelected);
       sweep.selectSlots(
@@ -122,7 +134,11 @@ final class Reoptimizer {
           slot -> {
             EncodedRecord record = state.getState().viewRecord(slot);
             if (record != null && record.getPhase() == Phase.ACTIVE) {
+              // The slot also stays pending if its search never runs.
+              sweep.addPendingSlot(slot);
               onSelected.accept(slot);
+            } else {
+              sweep.removePendingSlot(slot);
             }
           });
     }
@@ -131,23 +147,29 @@ final class Reoptimizer {
     }
   }
 
-  private void pollChanges(FailureScanner.Share share) {
+  private void pollChanges(FailureScanner.@Nullable Share share) {
     Inventory inventory = state.getInventory();
     recentlyFailedLinks.pollFailures(nowNanos, inventory.getDirectedLinkCount() / 2);
     boolean isNewInput =
-        inventory.getRevision() != seenInventoryRevision || !share.equals(seenShare);
-    if (isNewInput || pathHealth.getLinkStates().getChangeCount() != seenChangeCount) {
+        inventory.getRevision() != seenInventoryRevision || !Objects.equals(share, seenShare);
+    BitSet avoidedSwitches = pathHealth.getAvoidedSwitches();
+    if (isNewInput
+        || pathHealth.getLinkStates().getChangeCount() != seenChangeCount
+        || !avoidedSwitches.equals(seenAvoidedSwitches)) {
       sweep.requestSweep(nowNanos);
     }
+    seenAvoidedSwitches = avoidedSwitches;
     seenInventoryRevision = inventory.getRevision();
     seenChangeCount = pathHealth.getLinkStates().getChangeCount();
     seenShare = share;
-    if (isNewInput || (drainedSlots.isEmpty() && nowNanos - drainScanNanos >= DRAIN_SCAN_NANOS)) {
+    if (share != null
+        && (isNewInput
+            || (drainedSlots.isEmpty() && nowNanos - drainScanNanos >= DRAIN_SCAN_NANOS))) {
       drainScanNanos = nowNanos;
       Drains drains = inventory.getDrains();
       IntConsumer addSlot =
           slot -> {
-            if (share.findNextSlot(slot) == slot) {
+            if (share.containsSlot(slot)) {
               drainedSlots.set(slot);
             }
           };
@@ -169,7 +191,31 @@ final class Reoptimizer {
     return taken.length;
   }
 
-  boolean isImprovement(ReservationRecord record, Route route) {
+  /** Returns the candidates of {@code plan} that its record should take now. */
+  List<Route> selectImprovements(RestorationPlanner.Plan plan) {
+    ReservationRecord record = plan.record();
+    if (plan.candidates().isEmpty() || plan.mayHavePath() || mustLeavePath(record)) {
+      sweep.addPendingSlot(record.slot());
+    } else {
+      sweep.removePendingSlot(record.slot());
+    }
+    return plan.filterCandidates(route -> isImprovement(record, route)).candidates();
+  }
+
+  private boolean mustLeavePath(ReservationRecord record) {
+    return rejectsStandby(record)
+        || createDemandLinks(record).isRestricted(record.paths().getLast());
+  }
+
+  boolean rejectsStandby(ReservationRecord record) {
+    return createDemandLinks(record).rejectsStandby(record);
+  }
+
+  private DemandLinks createDemandLinks(ReservationRecord record) {
+    return new DemandLinks(pathHealth.getLinkStates(), state.getInventory(), record.demand());
+  }
+
+  private boolean isImprovement(ReservationRecord record, Route route) {
     PathVersion path = record.getCurrentPath();
     int[] links = Routes.getLinks(route);
     Drains drains = state.getInventory().getDrains();
@@ -180,8 +226,7 @@ final class Reoptimizer {
         || pathHealth.freesBlockingLink(record, route, blockingLinks::get)) {
       return true;
     }
-    var demandLinks =
-        new DemandLinks(pathHealth.getLinkStates(), state.getInventory(), record.demand());
+    DemandLinks demandLinks = createDemandLinks(record);
     boolean mustMove =
         drains.crossesFurtherDrain(path.links(), links)
             || Arrays.stream(path.links()).anyMatch(demandLinks::isUnsuitable);
@@ -195,9 +240,9 @@ final class Reoptimizer {
     if (!mustMove && !hasBetterStandby && !isClearlyBetter(links, path.links())) {
       return false;
     }
-    // The move can lose a race, free a link that another path needs, or have to wait.
-    sweep.requestSweep(nowNanos);
-    return record.isConfirmed()
+    // The move can lose a race, or have to wait.
+    sweep.addPendingSlot(record.slot());
+    return record.arePathsConfirmed()
         && (Arrays.equals(links, path.links()) || pathHealth.isStable(route))
         && (mustMove
             || (avoidsRecentFailures(links, path.links())

@@ -5,13 +5,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DownReason;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.PathPlanner;
-import org.netquorum.reservation.StandbyPlanner;
 import org.netquorum.reservation.admission.PreemptiveSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
@@ -38,9 +38,10 @@ final class RestorationPlanner {
           List.of(), /* excludedUncertain= */ true, /* excludedFull= */ false);
 
   /**
-   * {@code mayHavePath} is true if there are no candidates, but a later search might find one.
-   * {@code blockingLinks} are the full links that keep a record down. {@code downReason} tells why
-   * there are no candidates, and is {@code NONE} if the view cannot tell.
+   * {@code mayHavePath} is true if there are no candidates, but a later search might find one, or
+   * if a full link may hide a better one from an {@code IMPROVEMENT}. {@code blockingLinks} are the
+   * full links that keep a record down. {@code downReason} tells why there are no candidates, and
+   * is {@code NONE} if the view cannot tell.
    */
   record Plan(
       ReservationRecord record,
@@ -93,8 +94,8 @@ final class RestorationPlanner {
   }
 
   /**
-   * Plans the first of {@code records}, and as many others as fit the time of a batch. Only those
-   * of a {@code RESTORATION} can have {@code mayHavePath}.
+   * Plans the first of {@code records}, and as many others as fit the time of a batch. Without
+   * candidates, only those of a {@code RESTORATION} can have {@code mayHavePath}.
    */
   List<Plan> planBatch(
       LinkBookings bookings,
@@ -110,44 +111,57 @@ final class RestorationPlanner {
     long limitNanos = purpose == Purpose.RESTORATION ? SUCCESSFUL_BATCH_NANOS : BATCH_NANOS;
     do {
       ReservationRecord record = records.get(plans.size());
-      List<Route> pairs = planPairs(bookings, record, purpose);
       plans.add(
-          pairs == null
-              ? planRecord(
-                  bookings, record, controllerCount, /* isRetry= */ purpose != Purpose.RESTORATION)
-              : new Plan(
-                  record,
-                  pairs,
-                  /* mayHavePath= */ false,
-                  IntList.of(),
-                  DownReason.NO_CAPACITY,
-                  purpose == Purpose.PROTECTION
-                      && pairs.isEmpty()
-                      && mayPreemptForStandby(bookings, record)));
+          switch (purpose) {
+            case RESTORATION, RETRY ->
+                planRecord(
+                    bookings, record, controllerCount, /* isRetry= */ purpose == Purpose.RETRY);
+            case PROTECTION -> planProtection(bookings, record);
+            case IMPROVEMENT -> planImprovement(bookings, record, controllerCount);
+          });
       limitNanos = plans.getLast().candidates().isEmpty() ? BATCH_NANOS : limitNanos;
     } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < limitNanos);
     return plans;
   }
 
-  /**
-   * Returns null if the primary path comes first, so that the record needs the search for one path.
-   */
-  private @Nullable List<Route> planPairs(
-      LinkBookings bookings, ReservationRecord record, Purpose purpose) {
-    StandbyPlanner standbys = planner.getStandbyPlanner();
-    if (purpose == Purpose.PROTECTION) {
-      return standbys.planProtection(bookings, record);
-    }
-    if (purpose != Purpose.IMPROVEMENT || record.getStandbyPath() == null) {
-      return null;
-    }
+  private Plan planProtection(LinkBookings bookings, ReservationRecord record) {
+    List<Route> pairs = planner.getStandbyPlanner().planProtection(bookings, record);
+    return new Plan(
+        record,
+        pairs,
+        /* mayHavePath= */ false,
+        IntList.of(),
+        DownReason.NO_CAPACITY,
+        pairs.isEmpty() && mayPreemptForStandby(bookings, record));
+  }
+
+  /** The primary path comes first. A rejected standby path goes even if the primary one stays. */
+  private Plan planImprovement(
+      LinkBookings bookings, ReservationRecord record, int controllerCount) {
     DemandLinks links = planner.getDemandLinks(bookings.getInventory(), record.demand());
-    if (links.isRestricted(record.paths().getLast())) {
-      return null;
+    PathVersion primary = record.paths().getLast();
+    if (record.getStandbyPath() == null || links.isRestricted(primary)) {
+      Plan plan = planRecord(bookings, record, controllerCount, /* isRetry= */ true);
+      if (!links.rejectsStandby(record)) {
+        return plan;
+      }
+      List<Route> moves =
+          plan.candidates().stream()
+              .filter(route ->
+                  route.getLinksList().stream()
+                      .allMatch(link -> planner.getLinkState(link) == LinkState.UP))
+              .toList();
+      return new Plan(
+          record,
+          moves.isEmpty() ? List.of(Routes.createRoute(primary.links())) : moves,
+          /* mayHavePath= */ false);
     }
-    return links.rejectsStandby(record)
-        ? standbys.planProtection(bookings, record)
-        : standbys.planBestPair(bookings, record);
+    if (links.rejectsStandby(record)) {
+      return planProtection(bookings, record);
+    }
+    PathPlanner.RestorationSearch search =
+        planner.getStandbyPlanner().planBestPairs(bookings, record);
+    return new Plan(record, search.candidates(), search.excludedFull());
   }
 
   /** The leader refuses a route across a drain, so this spares it the proposal. */
@@ -208,6 +222,6 @@ final class RestorationPlanner {
     for (int hop = 0; hop < route.getLinksCount(); hop++) {
       contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
     }
-    return new Plan(record, candidates, /* mayHavePath= */ false);
+    return new Plan(record, candidates, isRetry && restoration.excludedFull());
   }
 }

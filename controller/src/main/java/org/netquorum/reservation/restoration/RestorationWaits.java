@@ -34,6 +34,13 @@ final class RestorationWaits {
     return nowNanos - wait.startNanos() < TIMEOUT_NANOS + extraNanos;
   }
 
+  boolean hasExpired(ReservationRecord record, long nowNanos) {
+    Wait wait = waitsBySlot.get(record.slot());
+    return wait != null
+        && record.hasSamePathSince(wait.record())
+        && nowNanos - wait.startNanos() >= TIMEOUT_NANOS;
+  }
+
   void forEachRecord(Consumer<ReservationRecord> action) {
     waitsBySlot.values().forEach(wait -> action.accept(wait.record()));
   }

@@ -20,6 +20,7 @@ import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
@@ -40,6 +41,7 @@ import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.wire.Proposal;
 import org.netquorum.reservation.wire.Restore;
+import org.netquorum.reservation.wire.Route;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.Job;
 import org.netquorum.runtime.PathStage;
@@ -106,6 +108,10 @@ public final class Restorer
   private final Int2IntOpenHashMap refusalCountsBySlot = new Int2IntOpenHashMap();
 
   private final RestorationWaits waits = new RestorationWaits();
+
+  /** The broken records whose candidates the leader refuses for a limit that no search can see. */
+  private final RestorationWaits refusals = new RestorationWaits();
+
   private final PriorityBarrier barrier;
 
   public Restorer(
@@ -143,7 +149,10 @@ public final class Restorer
             this::proposeStandbys);
     reoptimizedRecords =
         new PlanningQueue(
-            planner, Purpose.IMPROVEMENT, pathHealth::canReoptimize, this::proposeImprovements);
+            planner.withoutFurtherDrains(),
+            Purpose.IMPROVEMENT,
+            pathHealth::canReoptimize,
+            this::proposeImprovements);
     scanner = createScanner.apply(this);
 
     window = new RestorationWindow(state, scheduler, flowCacheLag, scanner::getLiveControllerCount);
@@ -164,6 +173,11 @@ public final class Restorer
                 pathHealth.getLinkStates().getChangeCount(), state.getInventory().getRevision()));
   }
 
+  /** Until this is called, planned moves are divided by the failure detector. */
+  public void setOwners(OwnerTable owners) {
+    scanner.setOwners(owners);
+  }
+
   private boolean needsPrimaryPath(ReservationRecord record) {
     return pathHealth.selectAction(record).concernsPrimaryPath();
   }
@@ -172,7 +186,8 @@ public final class Restorer
     if (!reoptimizedRecords.hasSlots() && !reoptimizedRecords.isPlanning) {
       reoptimizer.selectSlots(
           scheduler.getNanos(),
-          scanner.getShare(),
+          scanner.findPlannedShare(),
+          scanner.getLiveControllerCount(),
           slot -> reoptimizedRecords.slots.addSlot(/* priority= */ 0, /* group= */ 0, slot));
     }
   }
@@ -256,6 +271,7 @@ public final class Restorer
   private void retryWaitingRecords() {
     pathHealth.removeIncompletePathsBefore(scheduler.getNanos() - MISSING_RULE_TIMEOUT_NANOS);
     refusalCountsBySlot.clear();
+    refusals.retainIf(this::isStillBroken);
     waits.retainIf(this::mayWait);
     if (!hasBacklog()) {
       waits.forEachRecord(this::addAffected);
@@ -266,6 +282,12 @@ public final class Restorer
     ReservationRecord record = state.findSamePath(earlier);
     Kind kind = record == null ? Kind.NONE : pathHealth.selectAction(record).kind();
     return kind == Kind.RESTORE || kind == Kind.EVICT || kind == Kind.MOVE;
+  }
+
+  private boolean isStillBroken(ReservationRecord earlier) {
+    ReservationRecord record = state.findSamePath(earlier);
+    Kind kind = record == null ? Kind.NONE : pathHealth.selectAction(record).kind();
+    return kind == Kind.RESTORE || kind == Kind.EVICT;
   }
 
   @Override
@@ -488,13 +510,14 @@ public final class Restorer
   private void proposeImprovements(long inventoryRevision, List<Plan> plans) {
     List<Restore.Change> changes = new ArrayList<>();
     for (Plan plan : plans) {
-      Plan improved =
-          plan.filterCandidates(route -> reoptimizer.isImprovement(plan.record(), route));
-      DecisionCause cause =
-          improved.candidates().isEmpty() ? null : reoptimizer.startMove(plan.record());
+      List<Route> routes = reoptimizer.selectImprovements(plan);
+      DecisionCause cause = routes.isEmpty() ? null : reoptimizer.startMove(plan.record());
       if (cause != null) {
         changes.add(
-            startChange(plan.record(), cause).addAllCandidates(improved.candidates()).build());
+            startChange(plan.record(), cause)
+                .setChangesStandby(reoptimizer.rejectsStandby(plan.record()))
+                .addAllCandidates(routes)
+                .build());
       }
     }
     proposeChanges(inventoryRevision, changes);
@@ -560,7 +583,11 @@ public final class Restorer
     }
     Restore.Change.Builder change = startChange(record, action);
     boolean isEviction = action.kind() == Kind.EVICT;
-    if (!plan.candidates().isEmpty() && !(isEviction && pathHealth.hasOverbookedEndpoint(record))) {
+    boolean isRefused =
+        (isEviction && pathHealth.hasUnavoidableShortage(record))
+            || (refusals.hasExpired(record, scheduler.getNanos())
+                && (isEviction || pathHealth.isNewlyBroken(record)));
+    if (!plan.candidates().isEmpty() && !isRefused) {
       return change.addAllCandidates(plan.candidates()).build();
     }
     counters.increment(Counter.RESTORE_NO_PATH);
@@ -642,6 +669,11 @@ public final class Restorer
     boolean isMarkedDown = outcome == Outcome.APPLIED && !isMoved;
     // A lack of memory or labels lasts, so only the next scan retries it.
     boolean isExhausted = outcome == Outcome.STATE_FULL || outcome == Outcome.LABELS_EXHAUSTED;
+    if (record != null
+        && (isExhausted || outcome == Outcome.NO_CAPACITY)
+        && isStillBroken(record)) {
+      refusals.recordFailedSearch(record, scheduler.getNanos());
+    }
     if (record != null && !isMarkedDown && !isExhausted && pathHealth.needsPath(record)) {
       // The change lost a race, or its new path has failed already.
       window.endChange(batch.proposalNanos, /* isCompleted= */ false);

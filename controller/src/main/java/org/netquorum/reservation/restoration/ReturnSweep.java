@@ -1,11 +1,13 @@
 package org.netquorum.reservation.restoration;
 
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /**
  * Passes once over a share of the slots after the network has changed, so that paths return to
- * better routes. Without a change it costs nothing, and with constant changes one search per record
- * and period.
+ * better routes. A slot then stays pending, and gets a search in each further sweep, until one
+ * finds no obstacle. Otherwise it costs nothing without a change, and with constant changes one
+ * search per record and period.
  */
 final class ReturnSweep {
   /** The wait-to-restore time. Failures come in bursts, so an earlier return often is undone. */
@@ -27,6 +29,9 @@ final class ReturnSweep {
   private boolean isRequested;
   private long dueNanos;
   private int nextSlot = NO_SWEEP;
+  private final BitSet pendingSlots = new BitSet();
+  private boolean visitsAllSlots;
+  private long retryNanos;
   private int skippedCallCount;
 
   /** A sweep will begin after this call, and pass over all slots. */
@@ -37,6 +42,17 @@ final class ReturnSweep {
     }
   }
 
+  /** Each sweep of its share will select {@code slot} until {@link #removePendingSlot}. */
+  void addPendingSlot(int slot) {
+    pendingSlots.set(slot);
+  }
+
+  void removePendingSlot(int slot) {
+    if (pendingSlots.get(slot)) {
+      pendingSlots.clear(slot);
+    }
+  }
+
   void selectSlots(
       long nowNanos,
       FailureScanner.Share share,
@@ -44,9 +60,15 @@ final class ReturnSweep {
       boolean isLogBusy,
       IntConsumer onSelected) {
     if (nextSlot == NO_SWEEP) {
-      if (!isRequested || nowNanos - dueNanos < 0) {
+      visitsAllSlots = isRequested && nowNanos - dueNanos >= 0;
+      if (pendingSlots.isEmpty()) {
+        retryNanos = nowNanos + DELAY_NANOS;
+      }
+      // A requested sweep includes the pending slots, and must not wait for a retry of them.
+      if (!visitsAllSlots && (isRequested || nowNanos - retryNanos < 0)) {
         return;
       }
+      retryNanos = nowNanos + DELAY_NANOS;
       isRequested = false;
       nextSlot = 0;
       skippedCallCount = 0;
@@ -62,7 +84,9 @@ final class ReturnSweep {
     }
     int slot = share.findNextSlot(nextSlot);
     for (; slot < slotLimit && count > 0; slot += share.count(), count--) {
-      onSelected.accept(slot);
+      if (visitsAllSlots || pendingSlots.get(slot)) {
+        onSelected.accept(slot);
+      }
     }
     nextSlot = slot < slotLimit ? slot : NO_SWEEP;
   }

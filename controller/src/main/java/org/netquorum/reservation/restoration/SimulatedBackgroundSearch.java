@@ -60,7 +60,7 @@ public final class SimulatedBackgroundSearch implements FailureSimulator.Backgro
     List<Route> routes =
         record.getStandbyPath() == null
             ? planner.planRestoration(bookings, record, _ -> 0).candidates()
-            : planner.getStandbyPlanner().planBestPair(bookings, record);
+            : planner.getStandbyPlanner().planBestPairs(bookings, record).candidates();
     return routes.stream()
         .filter(route -> !Routes.entersDrain(bookings.getInventory(), record, List.of(route)))
         .filter(route -> pathHealth.freesBlockingLink(record, route, blockingLinks::get))

@@ -65,8 +65,10 @@ final class EndpointNeeds {
     if (direction.listHeldPaths().size() == 1) {
       addEntry(demand.source(), TableKind.METERS);
     }
-    // Shared egress rules need no further entry, but an overbooked switch may have refused them.
+    // Shared egress rules need no further entry, but an overbooked switch may have refused those of
+    // an unconfirmed path.
     if ((!direction.legs().getFirst().sharesEgress() || bookings.isOverbooked(demand.destination()))
+        && !direction.holdsConfirmedSegments()
         && direction.paths().stream()
             .filter(path -> path.links().length > 0)
             .mapToInt(path -> inventory.getTarget(path.links()[path.links().length - 1]))

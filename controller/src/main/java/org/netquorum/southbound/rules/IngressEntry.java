@@ -42,6 +42,9 @@ final class IngressEntry extends RuleEntry {
   /** Null unless the unreleased record has a standby path. */
   private @Nullable ReturnGuard returnGuard;
 
+  /** The revision that {@link #confirmEarlierPath} has reported since the listing, or 0. */
+  private long reportedPathRevision;
+
   private @Nullable FlowRule installedRule;
 
   /** Caches {@link #getConvertedRule}, which each evaluation needs. */
@@ -152,6 +155,7 @@ final class IngressEntry extends RuleEntry {
   void reset() {
     super.reset();
     reportedLegs.clear();
+    reportedPathRevision = 0;
     if (returnGuard != null) {
       returnGuard.reset();
     }
@@ -241,6 +245,9 @@ final class IngressEntry extends RuleEntry {
       }
       if (!record.isConfirmed() && !awaitsObsoleteRule(record)) {
         confirmLegs(state, record);
+        if (state.hops() == HopStatus.OVERDUE) {
+          confirmEarlierPath(state, record);
+        }
       }
     }
     updateSwitchover(state);
@@ -275,6 +282,32 @@ final class IngressEntry extends RuleEntry {
                   listener.onIngressConfirmed(record.slot(), leg.role(), record.revision());
                 });
       }
+    }
+  }
+
+  /**
+   * A rule leads to a path only after its hops have confirmed, but the owner that wrote it may have
+   * failed before it reported that. An unconfirmed path across a full table would be evicted.
+   */
+  private void confirmEarlierPath(IngressState state, ReservationRecord record) {
+    PathVersion path = state.findInstalledPath(record);
+    Leg leg = record.legs().getFirst();
+    if (path != null
+        && leg.isActive()
+        && path.revision() > Math.max(leg.confirmedRevision(), reportedPathRevision)
+        && !path.equals(leg.getCurrentPath())
+        && leg.paths().contains(path)
+        && state.installedRateKbps() != MeterTable.ABSENT
+        && state.installedRateKbps() <= path.bookedMbps() * 1000) {
+      reportedPathRevision = path.revision();
+      table
+          .getRevalidations()
+          .runAfterChange(
+              changeNumber,
+              () ->
+                  getContext()
+                      .installListener()
+                      .onIngressConfirmed(record.slot(), leg.role(), path.revision()));
     }
   }
 

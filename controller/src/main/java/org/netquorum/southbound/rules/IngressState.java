@@ -118,7 +118,7 @@ record IngressState(
         && installedRateKbps != ABSENT
         && installedRateKbps <= Math.min(bookedKbps, path.bookedMbps() * 1000)
         && installedPath != null
-        && PathCondition.of(linkStates, installedPath) == PathCondition.DOWN) {
+        && PathCondition.of(linkStates, installedPath).isFailed()) {
       // A switchover is one command, also during a resize: it keeps a meter that both paths book.
       meter = null;
       nextRule =

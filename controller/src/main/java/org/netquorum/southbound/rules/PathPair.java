@@ -21,19 +21,20 @@ record PathPair(
   /** {@code installedPath} is the path to which the ingress rule leads, possibly a retiring one. */
   boolean selectsStandby(LinkStateTable linkStates, @Nullable PathVersion installedPath) {
     PathCondition primaryCondition = PathCondition.of(linkStates, primary);
-    boolean isStandbyDown = PathCondition.of(linkStates, standby) == PathCondition.DOWN;
+    PathCondition standbyCondition = PathCondition.of(linkStates, standby);
     if (standby.equals(installedPath)) {
       boolean isPrimaryBetter =
-          (primaryCondition == PathCondition.UP && (isStandbyDown || !isReturnDelayed))
-              || (primaryCondition == PathCondition.DEGRADED && isStandbyDown);
+          (primaryCondition == PathCondition.UP && !isReturnDelayed)
+              || (primaryCondition != PathCondition.UNCERTAIN
+                  && standbyCondition.prefersPath(primaryCondition));
       return !(isPrimaryReady && isPrimaryBetter);
     }
-    if (!isStandbyReady || isStandbyDown) {
+    if (!isStandbyReady) {
       return false;
     }
-    return primaryCondition == PathCondition.DOWN
+    return primaryCondition.prefersPath(standbyCondition)
         || (!isPrimaryReady
             && installedPath != null
-            && PathCondition.of(linkStates, installedPath) == PathCondition.DOWN);
+            && PathCondition.of(linkStates, installedPath).prefersPath(standbyCondition));
   }
 }

@@ -92,7 +92,9 @@ public final class SwitchoverIndex {
       setPaths(record.listHeldPaths());
       conditions = computeConditions();
       installedPath = path;
-      if (path != null && path.equals(record.getCurrentPath()) && !isInstalledPathDown()) {
+      if (path != null
+          && path.equals(record.getCurrentPath())
+          && !PathCondition.of(linkStates, path).isFailed()) {
         polledRegistrations.remove(this);
       } else {
         polledRegistrations.add(this);
