@@ -29,11 +29,6 @@ public final class FairExecutor {
   /** Limits a charge and a pause, since the elapsed time may include a pause of the process. */
   private static final long MAX_CHARGE_NANOS = 200_000_000L;
 
-  private static final ApiException REFUSAL =
-      new ApiException(
-          Reason.OVERLOADED,
-          "this client's reads exceed its share of the controller's time; retry later");
-
   private record Task(int sourceHash, Runnable action) {}
 
   private static final class Account {
@@ -109,7 +104,10 @@ public final class FairExecutor {
         () -> {
           if (caller.isEnded().getAsBoolean()
               || clock.getAsLong() - submitNanos > WorkScheduler.MAX_DELAY_NANOS) {
-            onRefusal.accept(REFUSAL);
+            onRefusal.accept(
+                new ApiException(
+                    Reason.OVERLOADED,
+                    "this client's reads exceed its share of the controller's time; retry later"));
           } else {
             task.run();
           }
