@@ -104,7 +104,8 @@ public final class StandbyPlanner {
 
   /**
    * Returns the best pair across fresh links that {@code fits} accepts, or null. That of a
-   * restoration adds only stable links, but may cross a drain, which admission then refuses.
+   * restoration adds only stable links, but may cross a drain or a stale link, which admission then
+   * refuses.
    */
   @Nullable Route findFreshRoute(
       LinkBookings bookings, PathRequirement path, IntPredicate fits, boolean isRestoration) {
@@ -117,7 +118,9 @@ public final class StandbyPlanner {
     IntFunction<LinkState> states =
         link ->
             !links.isUnsuitable(link)
-                    && (linkStates.getState(link) == LinkState.UP || currentLinks.contains(link))
+                    && (linkStates.getState(link) == LinkState.UP
+                        || linkStates.getState(link) == LinkState.STALE
+                        || currentLinks.contains(link))
                 ? LinkState.UP
                 : LinkState.DOWN;
     return runInBackground(() -> toRoute(findPair(bookings, path, fits, states)));

@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -318,6 +320,20 @@ class PreemptionPlanningTest {
   }
 
   @Test
+  void standbyPathPreemptsNothingWhileAFreeRouteIsStale() {
+    startCluster("a b 100 10", "a b 100 20", "a b 100 30", "a c 100 40", "c b 100 40");
+    reserveProtected("gold", 50);
+    long revision = reservePath("bystander", "cb", 100, 4, 40);
+    cluster.setLinkState(2, LinkState.STALE);
+    cluster.setLinkState(1, LinkState.DOWN);
+    assertEquals(List.of(), listDownIds());
+    cluster.setLinkState(2, LinkState.UP);
+    cluster.advanceMillis(2000);
+    assertArrayEquals(new int[] {4}, getRecord("gold").getStandbyPath().links());
+    assertEquals(revision, getRecord("bystander").revision());
+  }
+
+  @Test
   void editThatAsksForProtectionFailsWithoutAStandbyPath() {
     startCluster(TRIANGLE);
     reserveProtected("gold", 50);
@@ -375,6 +391,89 @@ class PreemptionPlanningTest {
     assertEquals(List.of("gold"), simulateFirstLinkFailure().getDownIdsList());
     cluster.setLinkState(0, LinkState.DOWN);
     assertEquals(List.of("gold"), listDownIds());
+  }
+
+  /** On crowded random networks, each write is compared with what was predicted for it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void dryRunsAndFiguresPredictAdmissionAndRefusalsChangeNothing(int seed) {
+    Random random = new Random(seed);
+    startCluster(
+        IntStream.range(0, 9)
+            .mapToObj(index ->
+                "%c %c 100 %d"
+                    .formatted(
+                        'a' + index % 5,
+                        'a' + (index + 1 + index / 5) % 5,
+                        10 + random.nextInt(90)))
+            .toArray(String[]::new));
+    limitMeters("a", 6);
+    for (int index = 0; index < 60; index++) {
+      List<ReservationRecord> before = cluster.getState().copyRecords().toList();
+      long bandwidthMbps = 1 + random.nextInt(120);
+      int priority = random.nextInt(8);
+      String id = "r" + index;
+      ApiException refusal;
+      if (index % 3 == 2 && !before.isEmpty()) {
+        String editedId = before.get(random.nextInt(before.size())).id();
+        var edit =
+            new DemandEdit(
+                null,
+                priority,
+                random.nextBoolean() ? Protection.STANDBY : null,
+                null,
+                null,
+                false);
+        refusal = awaitRefusal(submitEdit(editedId, bandwidthMbps, edit));
+      } else {
+        int source = random.nextInt(5);
+        String ends = "%c%c".formatted('a' + source, 'a' + (source + 1 + random.nextInt(4)) % 5);
+        DemandOptions options =
+            createOptions(priority)
+                .withService(random.nextInt(4) == 0, DemandOptions.Payload.IPV4)
+                .withProtection(random.nextInt(3) == 0 ? Protection.STANDBY : Protection.NONE);
+        ApiException predicted =
+            awaitRefusal(submitReserve(id, ends, bandwidthMbps, options, 1000, true));
+        if (predicted != null) {
+          long highestMbps = predicted.getDetails().getMaxBandwidthMbps();
+          cluster.assertRefused(
+              Reason.NO_CAPACITY, submitReserve(id, ends, highestMbps + 1, options, 1000, true));
+          if (highestMbps > 0) {
+            cluster.await(submitReserve(id, ends, highestMbps, options, 1000, true));
+          }
+        }
+        refusal = awaitRefusal(submitReserve(id, ends, bandwidthMbps, options, 1000, false));
+        assertEquals(predicted == null, refusal == null, id);
+      }
+      if (refusal != null) {
+        assertEquals(Reason.NO_CAPACITY, refusal.getReason(), refusal.getMessage());
+        assertFalse(refusal.getMessage().contains("fits now"), refusal.getMessage());
+        before.forEach(
+            record -> assertEquals(record.revision(), getRecord(record.id()).revision(), id));
+      }
+      settlePaths();
+    }
+  }
+
+  /** Returns null if the write succeeds. */
+  private ApiException awaitRefusal(CompletableFuture<?> reply) {
+    return (ApiException) cluster.await(reply.handle((_, failure) -> failure));
+  }
+
+  /** Waits until no record has changed for the period of the searches for standby paths. */
+  private void settlePaths() {
+    for (int round = 0; round < 20; round++) {
+      List<Long> revisions = listRevisions();
+      cluster.advanceMillis(12_000);
+      if (revisions.equals(listRevisions())) {
+        return;
+      }
+    }
+    fail("the paths still change after 240 s");
+  }
+
+  private List<Long> listRevisions() {
+    return cluster.getState().copyRecords().map(ReservationRecord::revision).toList();
   }
 
   private static DemandOptions createOptions(int priority) {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -83,8 +84,8 @@ final class PreemptionPlanner {
 
   /**
    * Returns the winner for a new standby path of an active {@code record}, or else for a move off a
-   * path that may work. Neither enters a drain. The search for a standby path may cross one, so
-   * that nothing is preempted while the end of a drain would give a better route.
+   * path that may work. Neither enters a drain or a stale link. The search for a standby path may
+   * cross them, so that nothing is preempted while their end would give a better route.
    */
   Winner createOptionalWinner(MemoryBudget budget, ReservationRecord record, boolean isStandby) {
     return new Winner(
@@ -95,8 +96,17 @@ final class PreemptionPlanner {
         /* isRestoration= */ isStandby,
         route ->
             Routes.entersDrain(state.getInventory(), record, List.of(route))
+                    || !areNewLinksUp(record, route)
                 ? Outcome.NO_CAPACITY
                 : pathRules.previewMove(budget, record, record.bandwidthMbps(), route));
+  }
+
+  private boolean areNewLinksUp(ReservationRecord record, Route route) {
+    int[] currentLinks = record.getCurrentLinks();
+    return search.areLinksUp(
+        Arrays.stream(Routes.getAllLinks(route))
+            .filter(link -> !Ints.contains(currentLinks, link))
+            .toArray());
   }
 
   /** Changes nothing. */
