@@ -41,7 +41,7 @@ import org.netquorum.server.ControllerAssembly;
 class HistoryBreakTest extends ThreeRouteFixture {
   private static final Instant FIRST_RECOVERY_TIME = Instant.parse("2030-01-01T00:01:00Z");
 
-  private enum BreakKind {
+  enum BreakKind {
     RESTORE,
     ACCEPTED_DISKS,
     OLD_DIRECTORIES
