@@ -1,5 +1,8 @@
 package org.netquorum.reservation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.netquorum.api.Node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -53,6 +56,48 @@ class RefusedRemovalTest {
     cluster.advanceMillis(1000);
     assertEquals(Phase.DOWN, cluster.getState().findRecord("second").phase());
     assertEquals(List.of(0L, 500L, 500L), listBookings());
+  }
+
+  /** The symptom of WRONG-687: the first reservation takes the only detour of the second. */
+  @Test
+  void detoursThatFitInAnotherOrderAllowTheRemoval() {
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a b 1000 10", "a c 500 20", "c b 500 20", "b d 1000 10", "a b 100 90")));
+    reserve("small", 100);
+    reserve("large", 500);
+    assertEquals(2, cluster.await(removeDirectLink(false, false)).impact().movedCount());
+    cluster.advanceMillis(100);
+    assertEquals(List.of(0L, 500L, 500L), listBookings());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void sourceWithFewFreeMetersMovesItsPathsInRounds(boolean isForced, boolean isDryRun) {
+    reserveWithFewFreeMeters();
+    ChangeImpact impact = cluster.await(removeDirectLink(isForced, isDryRun)).impact();
+    assertEquals(List.of(28, 28, 0), List.of(impact.movedCount(), impact.movedIds().size(), impact.downCount()));
+    assertEquals(isDryRun ? 0 : 28, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void refusalMovesNoRoundAndNamesOnlyTheReservationWithoutADetour() {
+    reserveWithFewFreeMeters();
+    reserve("large", 600);
+    ApiException error = cluster.assertRefused(Reason.NO_CAPACITY, removeDirectLink(false, false));
+    assertEquals(List.of("large"), error.getDetails().getDownIdsList());
+    assertEquals(List.of(628L, 0L, 0L), listBookings());
+  }
+
+  @Test
+  void roundThatIsNotConfirmedStopsTheRemoval() {
+    reserveWithFewFreeMeters();
+    cluster.confirmsIngress = false;
+    cluster.assertRefused(Reason.OUTCOME_UNKNOWN, removeDirectLink(false, false));
+    assertEquals(4, cluster.getState().getInventory().getPresentLinkCount());
+  }
+
+  private void reserveWithFewFreeMeters() {
+    cluster.await(cluster.loadTopology(Topology.newBuilder().addNodes(Node.newBuilder().setId("a").setMaxMeters(32)).build()));
+    IntStream.range(0, 28).forEach(index -> reserve("r" + index, 1));
   }
 
   @Test

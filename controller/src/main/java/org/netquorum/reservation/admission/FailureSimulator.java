@@ -128,7 +128,7 @@ public final class FailureSimulator {
       if (standby != null && !restorations.isValidPath(standby, record)) {
         retireStandby(record);
       } else {
-        confirmRecord(slot);
+        restorations.confirmRecord(slot);
         recordMove(record);
       }
     }
@@ -236,7 +236,7 @@ public final class FailureSimulator {
   private boolean tryMove(ReservationRecord record, List<Route> routes) {
     for (Route route : routes) {
       if (restorations.tryMove(record, route)) {
-        confirmRecord(record.slot());
+        restorations.confirmRecord(record.slot());
         recordMove(record);
         return true;
       }
@@ -295,7 +295,7 @@ public final class FailureSimulator {
         selector,
         victim -> {
           log.endDecision();
-          confirmRecord(victim.slot());
+          restorations.confirmRecord(victim.slot());
           ReservationRecord evicted = getRecord(victim.slot());
           if (evicted.phase() == Phase.ACTIVE) {
             recordMove(victim);
@@ -312,25 +312,14 @@ public final class FailureSimulator {
             retiringSlots.add(record.getSlot());
           }
         });
-    retiringSlots.forEach(this::confirmRecord);
+    retiringSlots.forEach(restorations::confirmRecord);
   }
 
   private void markDown(int slot, DownReason reason) {
     if (getRecord(slot).phase() == Phase.ACTIVE) {
       log.getWriter().addMarkDown(slot, reason);
       log.endDecision();
-      confirmRecord(slot);
-    }
-  }
-
-  private void confirmRecord(int slot) {
-    for (LegRole role : LegRole.ALL) {
-      // The confirmation of a release frees the slot.
-      EncodedRecord record = state.viewRecord(slot);
-      if (record != null && record.canConfirm(role, record.getRevision())) {
-        log.getWriter().addConfirm(slot, role, record.getRevision());
-        log.endDecision();
-      }
+      restorations.confirmRecord(slot);
     }
   }
 

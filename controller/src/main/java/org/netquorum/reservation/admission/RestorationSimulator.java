@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.model.LegRole;
+import org.netquorum.model.EncodedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,17 +58,40 @@ public final class RestorationSimulator {
   private final MemoryBudget budget;
   private final DecisionLog log;
   private final PathRules pathRules;
+private final IntUnaryOperator verifiedMtuBytes;
 
   /** Changes {@code copy}, which must come from {@link ReplicaState#copy}. */
   public RestorationSimulator(
       ReplicaState copy, MemoryBudget budget, IntUnaryOperator verifiedMtuBytes) {
     state = copy;
     this.budget = budget;
+this.verifiedMtuBytes = verifiedMtuBytes;
     log = DecisionLog.createDetached(copy);
     pathRules = new PathRules(log, verifiedMtuBytes);
   }
 
-  DecisionLog getLog() {
+  /** Returns an independent simulator with the current state. */
+  public RestorationSimulator copy() {
+    return new RestorationSimulator(state.copy(), budget, verifiedMtuBytes);
+  }
+
+  public ReplicaState getState() {
+    return state;
+  }
+
+  /** Assumes that the ingresses of {@code slot} confirm its current revision. */
+  public void confirmRecord(int slot) {
+    for (LegRole role : LegRole.ALL) {
+      // The confirmation of a release frees the slot.
+      EncodedRecord record = state.viewRecord(slot);
+      if (record != null && record.canConfirm(role, record.getRevision())) {
+        log.getWriter().addConfirm(slot, role, record.getRevision());
+        log.endDecision();
+      }
+    }
+  }
+
+DecisionLog getLog() {
     return log;
   }
 

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.inventory;
 
+import org.netquorum.reservation.admission.RestorationSimulator.RouteSource;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -49,11 +51,16 @@ final class DetourPlanner {
 
   private final PathPlanner planner;
   private final long arrivalNanos;
-  private final ReplicaState copy;
+  
   private final MemoryBudget budget;
   private final BooleanSupplier isCancelled;
 
-  private Result result = Result.EMPTY;
+  private ReplicaState copy;
+private Result result = Result.EMPTY;
+
+/** The moves that must be confirmed before the others fit, or none if all fit at once. */
+private List<Move> firstRound = List.of();
+
   private List<Integer> degradedLinks = List.of();
   private int totalHopCount;
   private RestorationImpact restorationImpact = RestorationImpact.NONE;
@@ -94,7 +101,7 @@ final class DetourPlanner {
    * Call it once. It plans nothing for a change that the state refuses for another reason, and
    * throws {@code INVALID_ARGUMENT} if there are too many detours.
    */
-  void planDetours(InventoryChange change, boolean isForced, boolean isDryRun) {
+  void planDetours(InventoryChange change, boolean isForced, boolean isDryRun, boolean mayUseBatches) {
     InventoryChunk chunk =
         InventoryChunk.newBuilder()
             .setUploadId(Long.MIN_VALUE)
@@ -114,13 +121,38 @@ final class DetourPlanner {
             .toList();
     PathPlanner changed = planner.assumeChange(base, simulator.getInventory());
     PathPlanner detours = isForced ? changed : changed.withoutFurtherDrains();
-    result =
-        simulator.restoreRecords(
-            broken,
-            (bookings, record) -> findRoutes(detours.withAgesAt(arrivalNanos), bookings, record));
+    Supplier<RouteSource> createRoutes = () -> {
+      totalHopCount = 0;
+      return (bookings, record) -> findRoutes(detours.withAgesAt(arrivalNanos), bookings, record);
+    };
+    RestorationSimulator initial = simulator.copy();
+    result = simulator.restoreRecords(broken, createRoutes.get());
+    if (lacksCapacity && uncertainId == null) {
+      DetourPacker.Packing packing = new DetourPacker(initial, createRoutes, mayUseBatches).packDetours(broken);
+      // A refusal should name no reservation that a later round would move.
+      if (packing.result().downRecords().isEmpty() || !(isForced || isDryRun)) {
+        usePacking(packing);
+      }
+    }
     if (isForced || isDryRun || result.downRecords().isEmpty()) {
       simulateRestoration(changed, base, isForced);
     }
+  }
+
+  private void usePacking(DetourPacker.Packing packing) {
+    copy = packing.simulator().getState();
+    result = packing.result();
+    if (result.downRecords().isEmpty()) {
+      uncertainId = null;
+    }
+    if (packing.firstRoundCount() < result.moves().size()) {
+      firstRound = result.moves().subList(0, packing.firstRoundCount());
+    }
+  }
+
+  /** Returns the slots whose moves must be confirmed before the next plan. */
+  int[] listAwaitedSlots() {
+    return firstRound.stream().mapToInt(move -> move.record().slot()).toArray();
   }
 
   private void simulateRestoration(PathPlanner changed, Inventory base, boolean isForced) {
@@ -183,11 +215,11 @@ final class DetourPlanner {
     return encoded;
   }
 
-  /** Returns the moves in batches, or none if they are few enough to be decided with the change. */
+  /** Returns the moves of the first round in batches, or none if all moves can be decided with the change. */
   List<DetourPlan> encodeBatches() {
     List<DetourPlan.Builder> batches = new ArrayList<>();
     int hopCount = MAX_BATCH_HOP_COUNT;
-    for (Move move : result.moves()) {
+    for (Move move : firstRound.isEmpty() ? result.moves() : firstRound) {
       if (hopCount >= MAX_BATCH_HOP_COUNT) {
         batches.add(DetourPlan.newBuilder().setIsBatch(true).addAllDegradedLinks(degradedLinks));
         hopCount = 0;
@@ -200,7 +232,7 @@ final class DetourPlanner {
                   .setRevision(move.record().revision())
                   .setRoute(move.route()));
     }
-    return batches.size() > 1
+    return batches.size() > 1 || !firstRound.isEmpty()
         ? batches.stream().map(DetourPlan.Builder::build).toList()
         : List.of();
   }

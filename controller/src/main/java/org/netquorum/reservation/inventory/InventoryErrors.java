@@ -100,7 +100,7 @@ final class InventoryErrors {
             "force is false, but the change would take these reservations DOWN, since %s: %s"
                 .formatted(
                     reason == Reason.NO_CAPACITY
-                        ? "the detours lack bandwidth or table entries"
+                        ? "the search found no detours with enough bandwidth and table entries for all"
                         : "no other path meets their max_delay_us and avoids the drains",
                     formatIds(records)))
         .withDetails(details.build());

@@ -46,6 +46,9 @@ final class InventoryLoad {
   /** The batches of moves that are still to be proposed, or the one plan of the change. */
   final ArrayDeque<DetourPlan> detourPlans = new ArrayDeque<>();
 
+  /** The slots whose moves must be confirmed after these batches, so that the others fit. */
+  int[] awaitedSlots = {};
+
   /** The committed moves of all batches. */
   ChangeImpact batchImpact = ChangeImpact.NONE;
 

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.inventory;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,9 @@ final class InventoryLoadRunner {
 
   /** A removal replies after this time even if a neighbor has not confirmed its gate. */
   private static final long GATE_TIMEOUT_NANOS = 4_000_000_000L;
+
+  /** Above the longest flow cache lag. */
+  private static final long ROUND_TIMEOUT_NANOS = 5_000_000_000L;
 
   private static final long CONFIRMATION_POLL_NANOS = 20_000_000L;
 
@@ -224,7 +228,7 @@ final class InventoryLoadRunner {
     boolean isForced = load.isForced;
     CompletableFuture.supplyAsync(
             () -> {
-              detours.planDetours(change, isForced, load.isDryRun);
+              detours.planDetours(change, isForced, load.isDryRun, mayUseBatches);
               List<DetourPlan> batches = mayUseBatches ? detours.encodeBatches() : List.of();
               return batches.isEmpty() ? List.of(detours.encodePlan(isForced)) : batches;
             },
@@ -246,6 +250,7 @@ final class InventoryLoadRunner {
                 replyWhenVisible(load, index, () -> complete(load, preview, detours.getImpact()));
               } else if (!load.reply.isDone()) {
                 load.detourPlans.addAll(plans);
+load.awaitedSlots = detours.listAwaitedSlots();
                 if (plans.getFirst().getIsBatch()) {
                   load.movedCountBeforeBatches = load.batchImpact.movedCount();
                 }
@@ -399,12 +404,23 @@ final class InventoryLoadRunner {
       if (load.reply.isDone()) {
         return;
       }
-      if (load.detourPlans.isEmpty()) {
-        startAttempt(load);
-      } else {
+      if (load.detourPlans.isEmpty()) { awaitRound(load, scheduler.getNanos() + ROUND_TIMEOUT_NANOS); } else {
         proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
       }
     });
+  }
+
+  /** After the timeout, the next plan shows which detours do not fit. */
+  private void awaitRound(InventoryLoad load, long deadlineNanos) {
+    if (load.reply.isDone()) {
+      return;
+    }
+    if (scheduler.getNanos() < deadlineNanos
+        && Arrays.stream(load.awaitedSlots).mapToObj(state.getState()::viewRecord).anyMatch(record -> record != null && !record.arePathsConfirmed())) {
+      scheduler.schedule(CONFIRMATION_POLL_NANOS, () -> awaitRound(load, deadlineNanos));
+    } else {
+      startAttempt(load);
+    }
   }
 
   private void handleRefusal(InventoryLoad load, InventoryRefusal refusal, long index) {
