@@ -1,8 +1,5 @@
 package org.netquorum.reservation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.netquorum.api.Node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,7 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
@@ -61,7 +61,10 @@ class RefusedRemovalTest {
   /** The symptom of WRONG-687: the first reservation takes the only detour of the second. */
   @Test
   void detoursThatFitInAnotherOrderAllowTheRemoval() {
-    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a b 1000 10", "a c 500 20", "c b 500 20", "b d 1000 10", "a b 100 90")));
+    cluster.await(
+        cluster.loadTopology(
+            ScriptedCluster.createTopology(
+                "a b 1000 10", "a c 500 20", "c b 500 20", "b d 1000 10", "a b 100 90")));
     reserve("small", 100);
     reserve("large", 500);
     assertEquals(2, cluster.await(removeDirectLink(false, false)).impact().movedCount());
@@ -74,7 +77,9 @@ class RefusedRemovalTest {
   void sourceWithFewFreeMetersMovesItsPathsInRounds(boolean isForced, boolean isDryRun) {
     reserveWithFewFreeMeters();
     ChangeImpact impact = cluster.await(removeDirectLink(isForced, isDryRun)).impact();
-    assertEquals(List.of(28, 28, 0), List.of(impact.movedCount(), impact.movedIds().size(), impact.downCount()));
+    assertEquals(
+        List.of(28, 28, 0),
+        List.of(impact.movedCount(), impact.movedIds().size(), impact.downCount()));
     assertEquals(isDryRun ? 0 : 28, cluster.getBookedMbps(1));
   }
 
@@ -96,7 +101,9 @@ class RefusedRemovalTest {
   }
 
   private void reserveWithFewFreeMeters() {
-    cluster.await(cluster.loadTopology(Topology.newBuilder().addNodes(Node.newBuilder().setId("a").setMaxMeters(32)).build()));
+    cluster.await(
+        cluster.loadTopology(
+            Topology.newBuilder().addNodes(Node.newBuilder().setId("a").setMaxMeters(32)).build()));
     IntStream.range(0, 28).forEach(index -> reserve("r" + index, 1));
   }
 

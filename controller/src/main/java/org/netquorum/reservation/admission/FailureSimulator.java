@@ -14,8 +14,6 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
-import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.model.LegRole;
-import org.netquorum.model.EncodedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +9,8 @@ import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
@@ -58,14 +58,14 @@ public final class RestorationSimulator {
   private final MemoryBudget budget;
   private final DecisionLog log;
   private final PathRules pathRules;
-private final IntUnaryOperator verifiedMtuBytes;
+  private final IntUnaryOperator verifiedMtuBytes;
 
   /** Changes {@code copy}, which must come from {@link ReplicaState#copy}. */
   public RestorationSimulator(
       ReplicaState copy, MemoryBudget budget, IntUnaryOperator verifiedMtuBytes) {
     state = copy;
     this.budget = budget;
-this.verifiedMtuBytes = verifiedMtuBytes;
+    this.verifiedMtuBytes = verifiedMtuBytes;
     log = DecisionLog.createDetached(copy);
     pathRules = new PathRules(log, verifiedMtuBytes);
   }
@@ -91,7 +91,7 @@ this.verifiedMtuBytes = verifiedMtuBytes;
     }
   }
 
-DecisionLog getLog() {
+  DecisionLog getLog() {
     return log;
   }
 

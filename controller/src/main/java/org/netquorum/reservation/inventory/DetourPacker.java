@@ -28,7 +28,8 @@ final class DetourPacker {
 
   /**
    * @param simulator has the state after all moves
-   * @param firstRoundCount the number of the first moves of {@code result} that need no confirmation before them
+   * @param firstRoundCount the number of the first moves of {@code result} that need no
+   *     confirmation before them
    */
   record Packing(RestorationSimulator simulator, Result result, int firstRoundCount) {}
 
@@ -37,7 +38,8 @@ final class DetourPacker {
   private final int maxRoundCount;
 
   /** {@code initial} has applied the change and no move, and stays so. */
-  DetourPacker(RestorationSimulator initial, Supplier<RouteSource> createRoutes, boolean mayUseRounds) {
+  DetourPacker(
+      RestorationSimulator initial, Supplier<RouteSource> createRoutes, boolean mayUseRounds) {
     this.initial = initial;
     this.createRoutes = createRoutes;
     maxRoundCount = mayUseRounds ? MAX_ROUND_COUNT : 1;
@@ -52,7 +54,9 @@ final class DetourPacker {
       IntSet downSlots = new IntOpenHashSet();
       packing.result().downRecords().forEach(record -> downSlots.add(record.slot()));
       // No order helps a record that has failed as the first.
-      if (orderCount == MAX_ORDER_COUNT || order.size() > MAX_REORDERED_COUNT || downSlots.contains(order.getFirst().slot())) {
+      if (orderCount == MAX_ORDER_COUNT
+          || order.size() > MAX_REORDERED_COUNT
+          || downSlots.contains(order.getFirst().slot())) {
         return first;
       }
       order.sort(Comparator.comparing(record -> !downSlots.contains(record.slot())));
@@ -67,7 +71,9 @@ final class DetourPacker {
     Result round = simulator.restoreRecords(records, routes);
     int firstRoundCount = round.moves().size();
     List<Move> moves = new ArrayList<>(round.moves());
-    for (int roundCount = 1; roundCount < maxRoundCount && !round.moves().isEmpty() && !round.downRecords().isEmpty(); roundCount++) {
+    for (int roundCount = 1;
+        roundCount < maxRoundCount && !round.moves().isEmpty() && !round.downRecords().isEmpty();
+        roundCount++) {
       round.moves().forEach(move -> simulator.confirmRecord(move.record().slot()));
       round = simulator.restoreRecords(round.downRecords(), routes);
       moves.addAll(round.moves());

@@ -1,11 +1,10 @@
 package org.netquorum.reservation.inventory;
 
-import org.netquorum.reservation.admission.RestorationSimulator.RouteSource;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
@@ -16,6 +15,7 @@ import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.admission.RestorationSimulator.Move;
 import org.netquorum.reservation.admission.RestorationSimulator.Result;
+import org.netquorum.reservation.admission.RestorationSimulator.RouteSource;
 import org.netquorum.reservation.restoration.SimulatedBackgroundSearch;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -51,15 +51,15 @@ final class DetourPlanner {
 
   private final PathPlanner planner;
   private final long arrivalNanos;
-  
+
   private final MemoryBudget budget;
   private final BooleanSupplier isCancelled;
 
   private ReplicaState copy;
-private Result result = Result.EMPTY;
+  private Result result = Result.EMPTY;
 
-/** The moves that must be confirmed before the others fit, or none if all fit at once. */
-private List<Move> firstRound = List.of();
+  /** The moves that must be confirmed before the others fit, or none if all fit at once. */
+  private List<Move> firstRound = List.of();
 
   private List<Integer> degradedLinks = List.of();
   private int totalHopCount;
@@ -101,7 +101,8 @@ private List<Move> firstRound = List.of();
    * Call it once. It plans nothing for a change that the state refuses for another reason, and
    * throws {@code INVALID_ARGUMENT} if there are too many detours.
    */
-  void planDetours(InventoryChange change, boolean isForced, boolean isDryRun, boolean mayUseBatches) {
+  void planDetours(
+      InventoryChange change, boolean isForced, boolean isDryRun, boolean mayUseBatches) {
     InventoryChunk chunk =
         InventoryChunk.newBuilder()
             .setUploadId(Long.MIN_VALUE)
@@ -121,14 +122,17 @@ private List<Move> firstRound = List.of();
             .toList();
     PathPlanner changed = planner.assumeChange(base, simulator.getInventory());
     PathPlanner detours = isForced ? changed : changed.withoutFurtherDrains();
-    Supplier<RouteSource> createRoutes = () -> {
-      totalHopCount = 0;
-      return (bookings, record) -> findRoutes(detours.withAgesAt(arrivalNanos), bookings, record);
-    };
+    Supplier<RouteSource> createRoutes =
+        () -> {
+          totalHopCount = 0;
+          return (bookings, record) ->
+              findRoutes(detours.withAgesAt(arrivalNanos), bookings, record);
+        };
     RestorationSimulator initial = simulator.copy();
     result = simulator.restoreRecords(broken, createRoutes.get());
     if (lacksCapacity && uncertainId == null) {
-      DetourPacker.Packing packing = new DetourPacker(initial, createRoutes, mayUseBatches).packDetours(broken);
+      DetourPacker.Packing packing =
+          new DetourPacker(initial, createRoutes, mayUseBatches).packDetours(broken);
       // A refusal should name no reservation that a later round would move.
       if (packing.result().downRecords().isEmpty() || !(isForced || isDryRun)) {
         usePacking(packing);
@@ -215,7 +219,10 @@ private List<Move> firstRound = List.of();
     return encoded;
   }
 
-  /** Returns the moves of the first round in batches, or none if all moves can be decided with the change. */
+  /**
+   * Returns the moves of the first round in batches, or none if all moves can be decided with the
+   * change.
+   */
   List<DetourPlan> encodeBatches() {
     List<DetourPlan.Builder> batches = new ArrayList<>();
     int hopCount = MAX_BATCH_HOP_COUNT;

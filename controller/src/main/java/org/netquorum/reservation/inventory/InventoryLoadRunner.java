@@ -250,7 +250,7 @@ final class InventoryLoadRunner {
                 replyWhenVisible(load, index, () -> complete(load, preview, detours.getImpact()));
               } else if (!load.reply.isDone()) {
                 load.detourPlans.addAll(plans);
-load.awaitedSlots = detours.listAwaitedSlots();
+                load.awaitedSlots = detours.listAwaitedSlots();
                 if (plans.getFirst().getIsBatch()) {
                   load.movedCountBeforeBatches = load.batchImpact.movedCount();
                 }
@@ -404,7 +404,9 @@ load.awaitedSlots = detours.listAwaitedSlots();
       if (load.reply.isDone()) {
         return;
       }
-      if (load.detourPlans.isEmpty()) { awaitRound(load, scheduler.getNanos() + ROUND_TIMEOUT_NANOS); } else {
+      if (load.detourPlans.isEmpty()) {
+        awaitRound(load, scheduler.getNanos() + ROUND_TIMEOUT_NANOS);
+      } else {
         proposeChunk(load, random.nextLong(), /* sequence= */ 0, /* offset= */ 0);
       }
     });
@@ -416,7 +418,9 @@ load.awaitedSlots = detours.listAwaitedSlots();
       return;
     }
     if (scheduler.getNanos() < deadlineNanos
-        && Arrays.stream(load.awaitedSlots).mapToObj(state.getState()::viewRecord).anyMatch(record -> record != null && !record.arePathsConfirmed())) {
+        && Arrays.stream(load.awaitedSlots)
+            .mapToObj(state.getState()::viewRecord)
+            .anyMatch(record -> record != null && !record.arePathsConfirmed())) {
       scheduler.schedule(CONFIRMATION_POLL_NANOS, () -> awaitRound(load, deadlineNanos));
     } else {
       startAttempt(load);
