@@ -55,7 +55,7 @@ abstract class IsolationContract extends ServiceContract {
     reservePath("later", 1, TO_H2.toBuilder().clearInPort().setVlan(9).build());
     assertDeliveredFromH4("h3", createFrame(VLAN_8));
 
-    addForeignRule("s1", "table=100,metadata=0,actions=output:" + DiamondNetwork.H1_PORT);
+    addForeignRuleAndPurgeCache("table=100,metadata=0,actions=output:" + DiamondNetwork.H1_PORT);
     assertDeliveredFromH4("h1", createFrame(VLAN_7));
     try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(label), 70)) {
       waitUntil(() -> countPackets("s1", "table=0,priority=39900"), count -> count >= 10);
@@ -66,7 +66,7 @@ abstract class IsolationContract extends ServiceContract {
   /** Regression test of SECURITY-615 and of the BFD address of SECURITY-616. */
   @Test
   void handoffTableGetsNoFrameThatALinkWouldTakeForItsOwn() throws Exception {
-    addForeignRule("s1", "table=100,actions=output:" + H4_PORT);
+    addForeignRuleAndPurgeCache("table=100,actions=output:" + H4_PORT);
     byte[] bfd = createFrame();
     ByteBuffer.wrap(bfd).putShort(UDP_DESTINATION_OFFSET, (short) 3784);
     byte[] fromBfdAddress = createFrame();
@@ -79,9 +79,7 @@ abstract class IsolationContract extends ServiceContract {
       assertDropped(Arrays.copyOf(frame, 1400));
     }
 
-    addForeignRule(
-        "s1",
-        "priority=34950,in_port=%d,udp,tp_dst=3784,actions=goto_table:100"
+    addForeignRuleAndPurgeCache("priority=34950,in_port=%d,udp,tp_dst=3784,actions=goto_table:100"
             .formatted(DiamondNetwork.H1_PORT));
     assertDelivered("h4", bfd);
     reservePath("bfd", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
@@ -113,6 +111,12 @@ abstract class IsolationContract extends ServiceContract {
     if (datapath == Datapath.KERNEL) {
       assertEquals(0, countMatching(network.listStaticRules("s1"), "pkt_mark"));
     }
+  }
+
+  /** No cached flow of an earlier stream takes a frame after the call. */
+  private void addForeignRuleAndPurgeCache(String rule) {
+    addForeignRule("s1", rule);
+    testbed.runScript("s1", "ovs-appctl -t $PWD/control.sock revalidator/purge");
   }
 
   private void assertDeliveredFromH4(String host, byte[] frame) throws Exception {
