@@ -18,5 +18,5 @@ A sender offered 10 Mbit/s to a reservation that alternated between 2 and 3 Mbit
 | Back to back | 10.00 | 2.63 |
 
 **What remains.** Up to three extra bursts are outstanding, and the count expires at 1% of the rate. A wait ends after 2 s, so a larger configured
-burst, or a long series of decreases, is not repaid in full. A new meter starts full: that of a new reservation, of a restoration from `DOWN`, and of a
-resize that moves. Those are not delayed.
+burst, or a long series of decreases, is not repaid in full. A new meter starts full: that of a new reservation, and of a restoration from `DOWN`.
+Those are not delayed. A resize that moves is paced since [SECURITY-617](bugs/SECURITY-617-moves-refill-meters.md).

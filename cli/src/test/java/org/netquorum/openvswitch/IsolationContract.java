@@ -79,7 +79,8 @@ abstract class IsolationContract extends ServiceContract {
       assertDropped(Arrays.copyOf(frame, 1400));
     }
 
-    addForeignRuleAndPurgeCache("priority=34950,in_port=%d,udp,tp_dst=3784,actions=goto_table:100"
+    addForeignRuleAndPurgeCache(
+        "priority=34950,in_port=%d,udp,tp_dst=3784,actions=goto_table:100"
             .formatted(DiamondNetwork.H1_PORT));
     assertDelivered("h4", bfd);
     reservePath("bfd", 1, TO_H2.toBuilder().setIpv4Destination(H2_ADDRESS + "/32").build());
