@@ -29,3 +29,4 @@ The scripted tests passed at once, and the real processes then failed three time
 
 Three controllers and the emulator shared 4 cores of a busy machine, so these are single, noisy runs. A link with 115,195 reservations and 1,500 new ones per second was removed in 21.9 s.
 Reserves on another link took a median of 1.0 s meanwhile, and at most 3.8 s. In a second run the first request ended with `OUTCOME_UNKNOWN`, and its repetition succeeded.
+The removal with 250,000 reservations, which had lost detours without any fault, moved all of them in its first request.
