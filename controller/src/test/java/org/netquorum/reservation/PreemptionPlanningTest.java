@@ -410,7 +410,7 @@ class PreemptionPlanningTest {
     limitMeters("a", 6);
     for (int index = 0; index < 60; index++) {
       List<ReservationRecord> before = cluster.getState().copyRecords().toList();
-      long bandwidthMbps = 1 + random.nextInt(120);
+      long bandwidthMbps = 1L + random.nextInt(120);
       int priority = random.nextInt(8);
       String id = "r" + index;
       ApiException refusal;
