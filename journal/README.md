@@ -30,6 +30,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [log-storage](log-storage.md): salted batches tell a torn tail from corruption in reused segments.
 - [log-migration](log-migration.md): commands of 0.1.0 are replayed by a frozen copy of their rules.
 - [rolling-upgrades](rolling-upgrades.md): a replicated cluster version names the formats that controllers may write.
+- [history-breaks](history-breaks.md): a restore, `accept-disks` and a return to old directories advance all identifiers in one function.
 - [lifecycle](lifecycle.md): which numbers a restored cluster may reuse, and how the membership changes.
 
 ## Quorum policy
@@ -41,6 +42,8 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 
 ## Admission and reservation state
 
+- [large-removals](large-removals.md): a large removal moves its paths first, and answers only when the last detour has committed.
+- [caller-probes](caller-probes.md): a fence is renewed only after a round trip to the caller.
 - [reservation-protocol](reservation-protocol.md): a refusal is logged with the full links that prove it.
 - [conflict-repair](conflict-repair.md): the leader searches again for the loser of a race, at first on an overlay.
 - [direct-notices](direct-notices.md): the attempts to answer `INSTALLED` after one commit, and what reads must then do.
@@ -91,6 +94,9 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 
 ## Switches
 
+- [port-roles](port-roles.md): a port gets another role only when nothing can send on the old one.
+- [packet-sizes](packet-sizes.md): one function gives a path's overhead, for admission, probes, discovery and the manual.
+- [flow-cache-purge](flow-cache-purge.md): how a defective flow cache is emptied through OpenFlow, and what that costs.
 - [rule-reconciler](rule-reconciler.md): desired rules are a pure function, and one reconciler writes the difference.
 - [rule-installation](rule-installation.md): each entry has one command in flight.
 - [early-installation](early-installation.md): hop rules are installed while their commit is in flight.
@@ -126,6 +132,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 
 ## Interfaces and security
 
+- [read-costs](read-costs.md): the cost of every API method and background job, and who is charged for it.
 - [api-server-and-client](api-server-and-client.md): one port serves gRPC and JSON, and the client leaves a paused controller.
 - [call-multiplexing](call-multiplexing.md): many calls on one stream avoid most of gRPC's cost per call.
 - [client-addresses](client-addresses.md): each address of a name counts as a controller.

@@ -564,7 +564,9 @@ abstract class DatapathContract {
         assertThrows(NetquorumException.class, () -> moveForeignRules(client, "s1"));
     assertEquals(Reason.INVALID_ARGUMENT, refusal.getReason());
     assertTrue(
-        refusal.getMessage().matches(".*priority 2.*timeout.*priority 3.*extension action.*"),
+        refusal
+            .getMessage()
+            .matches(".*priority 2.*timeout.*priority 3.*returns packets to table 0.*"),
         refusal.getMessage());
     assertEquals(rules, network.listFlows("s1"));
   }
