@@ -161,12 +161,16 @@ public class ApiException extends RuntimeException {
   }
 
   /**
-   * Returns the reason in {@code trailers}, or {@code OUTCOME_UNKNOWN} if there is no known one.
+   * Returns the reason in {@code trailers}, or {@code OUTCOME_UNKNOWN} if there is none. A reason
+   * of a later release is a refusal like any other, and gives {@code UNRECOGNIZED}.
    */
   public static Reason parseReason(Metadata trailers) {
     String name = trailers.get(REASON_KEY);
-    var value = name == null ? null : Reason.getDescriptor().findValueByName(name);
-    return value == null ? Reason.OUTCOME_UNKNOWN : Reason.valueOf(value);
+    if (name == null) {
+      return Reason.OUTCOME_UNKNOWN;
+    }
+    var value = Reason.getDescriptor().findValueByName(name);
+    return value == null ? Reason.UNRECOGNIZED : Reason.valueOf(value);
   }
 
   /** Converts the end of a failed call. */

@@ -6,6 +6,7 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.FenceToken;
+import org.netquorum.api.GetFenceRequest;
+import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReserveRequest;
@@ -49,11 +52,20 @@ final class CallMultiplexer {
   /** This many unacknowledged calls are followed by an empty batch. */
   private static final int ACKNOWLEDGEMENT_CALL_COUNT = CallQueue.BASE_WINDOW_SIZE / 4;
 
+  /**
+   * Counts of {@link #checkProgress} without a message: before an empty batch, and for its answer.
+   */
+  private static final int PING_CHECK_COUNT = 3;
+
+  private static final int UNRESPONSIVE_CHECK_COUNT = 7;
+
+  private static final int UNKNOWN_API_VERSION = -1;
+
   private final Channel channel;
   private final EventLoop eventLoop;
 
   private final LatestFence latestFence;
-  private final Runnable onUnready;
+  private final Runnable requestProbe;
   private final WritePacer pacer = new WritePacer(System.nanoTime());
 
   private final Map<Long, PendingCall<?>> transmittedCalls = new HashMap<>();
@@ -71,10 +83,18 @@ final class CallMultiplexer {
   private boolean flushScheduled;
   private boolean isFlushTimerPending;
   private boolean isRetired;
+  private int silentCheckCount;
+  private volatile boolean isUnready;
+
+  /** That of the stream's controller. It is read once a queued call needs it. */
+  private int apiVersion = UNKNOWN_API_VERSION;
+
+  private boolean needsApiVersion;
+  private boolean isReadingApiVersion;
 
   CallMultiplexer(
-      Channel channel, EventLoop eventLoop, LatestFence latestFence, Runnable onUnready) {
-    this.onUnready = onUnready;
+      Channel channel, EventLoop eventLoop, LatestFence latestFence, Runnable requestProbe) {
+    this.requestProbe = requestProbe;
     this.latestFence = latestFence;
     this.channel = channel;
     this.eventLoop = eventLoop;
@@ -83,7 +103,6 @@ final class CallMultiplexer {
   /** Returns false if {@code request} needs a unary call. */
   static boolean canCarry(Object request) {
     return createCall(request).getActionCase() != Call.ActionCase.ACTION_NOT_SET
-        && !FencedTransmission.needsVersionCheck(request)
         && ((Message) request).getSerializedSize() <= MAX_REQUEST_BYTES;
   }
 
@@ -111,6 +130,8 @@ final class CallMultiplexer {
               timeoutNanos,
               TimeUnit.NANOSECONDS);
       queuedCalls.add(pending);
+      needsApiVersion |=
+          apiVersion == UNKNOWN_API_VERSION && FencedTransmission.needsVersionCheck(request.get());
       // Another call in flight shows that the caller does not await each reply.
       boolean isPaced = fences != null && !transmittedCalls.isEmpty();
       scheduleFlushAfter(isPaced ? pacer.computeDelayNanos(System.nanoTime()) : 0);
@@ -123,6 +144,41 @@ final class CallMultiplexer {
     eventLoop.execute(() -> {
       isRetired = true;
       scheduleFlush();
+    });
+  }
+
+  /** Returns whether the last results came from a controller that is not ready. */
+  boolean isUnready() {
+    return isUnready;
+  }
+
+  /**
+   * Tests a silent stream with an empty batch, which a controller answers at once. Called
+   * periodically.
+   */
+  void checkProgress() {
+    eventLoop.execute(() -> {
+      boolean isAwaitingReply =
+          acknowledgedCallId < lastCallId
+              || !awaitedAcknowledgements.isEmpty()
+              || !transmittedCalls.isEmpty();
+      if (stream == null || !isAwaitingReply || ++silentCheckCount < PING_CHECK_COUNT) {
+        return;
+      }
+      if (awaitedAcknowledgements.isEmpty()) {
+        sendBatch(stream, CallBatch.getDefaultInstance());
+      } else {
+        requestProbe.run();
+      }
+    });
+  }
+
+  /** Ends a stream that leaves an empty batch unanswered. Call it when a probe was answered. */
+  void cancelUnresponsiveStream() {
+    eventLoop.execute(() -> {
+      if (stream != null && silentCheckCount >= UNRESPONSIVE_CHECK_COUNT) {
+        stream.cancel("the controller is unresponsive", null);
+      }
     });
   }
 
@@ -174,6 +230,10 @@ final class CallMultiplexer {
       stream.start(new StreamListener(), new Metadata());
       stream.request(Integer.MAX_VALUE);
     }
+    if (stream != null && hasCurrentFence && issuesFences && needsApiVersion) {
+      readApiVersion(stream);
+      return;
+    }
     if (stream != null
         && hasCurrentFence
         && issuesFences
@@ -196,6 +256,12 @@ final class CallMultiplexer {
           batch.getCallsCount() < MAX_BATCH_SIZE && calls.hasNext(); ) {
         PendingCall<?> pending = calls.next();
         calls.remove();
+        Object request = pending.request.get();
+        NetquorumException versionError = FencedTransmission.findVersionError(apiVersion, request);
+        if (versionError != null) {
+          pending.refuse(versionError);
+          continue;
+        }
         String fence = pending.fences == null ? "" : encodeFence(pending, pending.fences);
         if (fence == null) {
           continue;
@@ -203,13 +269,44 @@ final class CallMultiplexer {
         transmittedCalls.put(++lastCallId, pending);
         pending.callId = lastCallId;
         pending.sentNanos = nowNanos;
-        batch.addCalls(createCall(pending.request.get()).setCallId(lastCallId).setFence(fence));
+        batch.addCalls(createCall(request).setCallId(lastCallId).setFence(fence));
       }
       sendBatch(stream, batch.build());
     }
     if (stream != null && needsAcknowledgement()) {
       sendBatch(stream, CallBatch.getDefaultInstance());
     }
+  }
+
+  /** Release 0.4.0 states its version only in the reply to GetFence. */
+  private void readApiVersion(ClientCall<CallBatch, ResultBatch> openStream) {
+    if (isReadingApiVersion) {
+      return;
+    }
+    isReadingApiVersion = true;
+    CallServiceGrpc.newStub(channel)
+        .withExecutor(eventLoop)
+        .withDeadlineAfter(RetryingCall.ATTEMPT_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+        .getFence(
+            GetFenceRequest.newBuilder().setLocal(true).build(),
+            new StreamObserver<>() {
+              @Override
+              public void onNext(GetFenceResponse response) {
+                if (openStream.equals(stream)) {
+                  apiVersion = response.getApiVersion();
+                  needsApiVersion = false;
+                  scheduleFlush();
+                }
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                openStream.cancel("the API version is unknown", failure);
+              }
+
+              @Override
+              public void onCompleted() {}
+            });
   }
 
   private void sendBatch(ClientCall<CallBatch, ResultBatch> openStream, CallBatch batch) {
@@ -261,8 +358,12 @@ final class CallMultiplexer {
 
     @Override
     public void onMessage(ResultBatch batch) {
+      silentCheckCount = 0;
+      if (batch.getResultsCount() > 0) {
+        isUnready = batch.getUnready();
+      }
       if (batch.getUnready()) {
-        onUnready.run();
+        requestProbe.run();
       }
       issuesFences = !batch.getFence().isEmpty();
       if (issuesFences) {
@@ -295,6 +396,11 @@ final class CallMultiplexer {
     @Override
     public void onClose(Status status, Metadata trailers) {
       stream = null;
+      silentCheckCount = 0;
+      isUnready = false;
+      apiVersion = UNKNOWN_API_VERSION;
+      needsApiVersion = false;
+      isReadingApiVersion = false;
       hasCurrentFence = false;
       List<PendingCall<?>> calls = new ArrayList<>(transmittedCalls.values());
       calls.addAll(queuedCalls);

@@ -30,7 +30,8 @@ import org.netquorum.api.Reason;
  * <p>A paused or partitioned controller closes no connection, so a controller that has calls in
  * flight and sends nothing is probed with a status request. It is suspended from a failure until a
  * probe finds it ready. A connection that leaves a probe unanswered, or whose controller stays
- * unready, gets no further calls, since a proxy may connect the next one to another controller.
+ * unready, gets no further calls, since a proxy may connect the next one to another controller. An
+ * HTTP/2 proxy may do so with each stream, so a probe never vouches for the multiplexed one.
  */
 final class Endpoint {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
@@ -49,6 +50,9 @@ final class Endpoint {
 
     /** Reports that a probe on the connection with {@code connectionNumber} found it ready. */
     default void onConnectionReady(int connectionNumber) {}
+
+    /** Reports that only the connection with {@code readyConnectionNumber} answers. */
+    default void leaveConnectionsBefore(int readyConnectionNumber) {}
   }
 
   private final URI url;
@@ -65,8 +69,15 @@ final class Endpoint {
   private volatile long lastProbeNanos = lastActivityNanos;
   private volatile CallMultiplexer multiplexer;
   private int unreadyProbeCount;
+
+  /** The probes that have timed out on the current connection. */
+  private int probeTimeoutCount;
+
+  /** The connections that were replaced for timeouts since the last answered probe. */
+  private int replacementCount;
+
+  private long replacedNanos;
   private volatile boolean isProbeRequested;
-  private volatile boolean isUnresponsive;
   private volatile boolean suspended;
   private volatile boolean isDegraded;
   private volatile boolean probing;
@@ -118,7 +129,7 @@ final class Endpoint {
     if (isMultiplexed) {
       return multiplexer.startCall(request, fences, timeoutNanos, listener);
     }
-    return fences == null
+    return fences == null && !FencedTransmission.needsVersionCheck(request.get())
         ? new UnaryTransmission<>(authenticatedChannel, method, timeoutNanos, listener)
             .start(request.get(), new Metadata())
         : new FencedTransmission<>(
@@ -176,6 +187,7 @@ final class Endpoint {
    */
   void checkHealth() {
     callQueue.runEntries();
+    multiplexer.checkProgress();
     long startNanos = System.nanoTime();
     boolean isProbeDue =
         (isProbeRequested || isDegraded) && startNanos - lastProbeNanos > RESPONSE_TIMEOUT_NANOS;
@@ -201,6 +213,9 @@ final class Endpoint {
                     .anyMatch(member ->
                         member.getId().equals(status.getController())
                             && !member.getDegradedReason().isEmpty());
+            if (status.getReady() && multiplexer.isUnready()) {
+              replaceMultiplexer();
+            }
             // Releases before 0.3.0 report only ready.
             handleProbeResponse(status.getReady() || status.getServing());
           }
@@ -228,8 +243,12 @@ final class Endpoint {
   }
 
   private void handleProbeResponse(boolean isServing) {
+    // A slow controller would have answered other calls since the replacement.
+    boolean areOldConnectionsSilent =
+        replacementCount > 0 && lastActivityNanos - replacedNanos <= 0;
     recordActivity();
-    isUnresponsive = false;
+    probeTimeoutCount = 0;
+    replacementCount = 0;
     unreadyProbeCount = isServing ? 0 : unreadyProbeCount + 1;
     if (unreadyProbeCount == UNREADY_PROBES_PER_CONNECTION) {
       unreadyProbeCount = 0;
@@ -237,28 +256,54 @@ final class Endpoint {
     }
     setSuspended(!isServing);
     if (isServing) {
+      multiplexer.cancelUnresponsiveStream();
       activeCalls.forEach(call -> call.onConnectionReady(getConnectionNumber()));
+      if (areOldConnectionsSilent) {
+        activeCalls.forEach(call -> call.leaveConnectionsBefore(getConnectionNumber()));
+      }
     }
   }
 
+  /**
+   * The kernel of a paused controller accepts the next connection too, whose handshake then never
+   * ends. Each further handshake gets one more probe, so that a slow one can complete.
+   */
   private void handleProbeTimeout() {
-    if (isUnresponsive) {
+    probeTimeoutCount++;
+    if (replacementCount == 0) {
+      onUnresponsive.run();
+      replaceConnection();
+    } else if (probeTimeoutCount > replacementCount && hasState(ConnectivityState.CONNECTING)) {
+      startNextConnection();
+    } else {
       return;
     }
-    isUnresponsive = true;
-    onUnresponsive.run();
-    replaceConnection();
+    probeTimeoutCount = 0;
+    replacementCount++;
+    replacedNanos = System.nanoTime();
+  }
+
+  private boolean hasState(ConnectivityState state) {
+    return channel.getState(/* requestConnection= */ false) == state;
   }
 
   private void replaceConnection() {
-    if (channel.getState(/* requestConnection= */ false) == ConnectivityState.READY) {
-      // Calls in flight continue on the old connection.
-      channel.enterIdle();
-      connectionNumber.incrementAndGet();
-      CallMultiplexer retired = multiplexer;
-      multiplexer = multiplexerFactory.get();
-      retired.retire();
+    if (hasState(ConnectivityState.READY)) {
+      startNextConnection();
     }
+  }
+
+  /** Calls in flight continue on the old connection. */
+  private void startNextConnection() {
+    channel.enterIdle();
+    connectionNumber.incrementAndGet();
+    replaceMultiplexer();
+  }
+
+  private void replaceMultiplexer() {
+    CallMultiplexer retired = multiplexer;
+    multiplexer = multiplexerFactory.get();
+    retired.retire();
   }
 
   private void setSuspended(boolean value) {

@@ -12,8 +12,11 @@ import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.Node;
 import org.netquorum.api.Payload;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
@@ -21,7 +24,10 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 
-/** An attempt of a write as two gRPC calls to one controller: the first gets the fence. */
+/**
+ * An attempt as two gRPC calls to one controller. The first gets the fence of a write, and the API
+ * version for a request that needs one.
+ */
 final class FencedTransmission<Q, R>
     implements Transmission, Transmission.Listener<GetFenceResponse> {
   private static final int GUARDED_API_VERSION = 4;
@@ -29,7 +35,7 @@ final class FencedTransmission<Q, R>
   private final Channel channel;
   private final MethodDescriptor<Q, R> method;
   private final Supplier<Q> request;
-  private final FenceEncoder fences;
+  private final @Nullable FenceEncoder fences;
   private final long deadlineNanos;
   private final Transmission.Listener<R> listener;
   private volatile @Nullable Transmission fenceRead;
@@ -39,7 +45,7 @@ final class FencedTransmission<Q, R>
       Channel channel,
       MethodDescriptor<Q, R> method,
       Supplier<Q> request,
-      FenceEncoder fences,
+      @Nullable FenceEncoder fences,
       long timeoutNanos,
       Transmission.Listener<R> listener) {
     this.channel = channel;
@@ -63,27 +69,41 @@ final class FencedTransmission<Q, R>
             + "; upgrade the cluster, or use the client of its release");
   }
 
-  /** Throws if the controller that sent {@code response} would ignore the filters of a listing. */
-  static void requireListingFilters(GetFenceResponse response) {
-    if (response.getApiVersion() < GUARDED_API_VERSION) {
-      throw createOldReleaseError("0.4.0");
-    }
+  /** Returns the refusal of a request that a controller with {@code apiVersion} would misread. */
+  static @Nullable NetquorumException findVersionError(int apiVersion, Object request) {
+    return apiVersion < GUARDED_API_VERSION && needsVersionCheck(request)
+        ? createOldReleaseError("0.4.0")
+        : null;
   }
 
-  /** Returns whether release 0.3.0 would make a change that {@code request} excludes. */
+  /**
+   * Returns whether release 0.3.0 would ignore a field that changes the effect of {@code request}.
+   */
   static boolean needsVersionCheck(Object request) {
     return switch (request) {
       case ReserveRequest reserve ->
           reserve.getDryRun()
               || reserve.getBidirectional()
               || reserve.getPayload() == Payload.ETHERNET
-              || reserve.hasExclude();
+              || reserve.hasExclude()
+              || reserve.hasPriority()
+              || reserve.getProtection() == Protection.STANDBY
+              || !reserve.getDescription().isEmpty();
       case ResizeRequest resize ->
           resize.hasMaxDelayUs()
               || resize.hasPriority()
               || resize.hasExclude()
-              || resize.hasDescription();
-      case CreateTokenRequest creation -> !creation.getTenant().isEmpty();
+              || resize.hasDescription()
+              || resize.getProtectionValue() != 0;
+      case CreateTokenRequest creation ->
+          !creation.getTenant().isEmpty() || creation.hasHighestPriority();
+      case ListReservationsRequest listing ->
+          listing.getStateValue() != 0
+              || !listing.getSwitch().isEmpty()
+              || listing.getPort() != 0
+              || !listing.getTenant().isEmpty()
+              || listing.getUnprotected();
+      case ListLinksRequest listing -> listing.getDown();
       case RemoveLinkRequest removal -> removal.getDryRun() || !removal.getForce();
       case RemoveSwitchRequest removal -> removal.getDryRun() || !removal.getForce();
       case Topology topology ->
@@ -131,17 +151,20 @@ final class FencedTransmission<Q, R>
 
   @Override
   public void onResponse(GetFenceResponse response) {
-    if (response.getApiVersion() < GUARDED_API_VERSION && needsVersionCheck(request.get())) {
-      listener.onRefusal(createOldReleaseError("0.4.0"));
-      return;
-    }
-    String fence = fences.encodeFence(FenceToken.parseText(response.getFence()));
-    if (fence == null) {
-      listener.onFailure(Status.CANCELLED, /* transmitted= */ false);
+    NetquorumException versionError = findVersionError(response.getApiVersion(), request.get());
+    if (versionError != null) {
+      listener.onRefusal(versionError);
       return;
     }
     Metadata headers = new Metadata();
-    headers.put(FenceToken.HEADER, fence);
+    if (fences != null) {
+      String fence = fences.encodeFence(FenceToken.parseText(response.getFence()));
+      if (fence == null) {
+        listener.onFailure(Status.CANCELLED, /* transmitted= */ false);
+        return;
+      }
+      headers.put(FenceToken.HEADER, fence);
+    }
     Context.ROOT.run(() ->
         write =
             new UnaryTransmission<>(channel, method, deadlineNanos - System.nanoTime(), listener)

@@ -16,7 +16,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.netquorum.api.BackupChunk;
-import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.CreateTokenRequest;
@@ -34,7 +33,6 @@ import org.netquorum.api.FailureScenario;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.FinalizeUpgradeRequest;
 import org.netquorum.api.FinalizeUpgradeResponse;
-import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.GetInventoryRequest;
 import org.netquorum.api.GetOwnerRequest;
@@ -211,21 +209,7 @@ public final class NetquorumClient implements AutoCloseable {
   /** Reads one page of reservations. */
   public CompletableFuture<ListReservationsResponse> listReservationsAsync(
       ListReservationsRequest request) {
-    boolean startsFilteredListing =
-        request.getPageToken().isEmpty()
-            && (request.getStateValue() != 0
-                || !request.getSwitch().isEmpty()
-                || !request.getTenant().isEmpty()
-                || request.getPort() != 0);
-    if (!startsFilteredListing) {
-      return callForValue(ReservationServiceGrpc.getListReservationsMethod(), request);
-    }
-    return callForValue(
-            CallServiceGrpc.getGetFenceMethod(),
-            GetFenceRequest.newBuilder().setLocal(true).build())
-        .thenAccept(FencedTransmission::requireListingFilters)
-        .thenCompose(
-            _ -> callForValue(ReservationServiceGrpc.getListReservationsMethod(), request));
+    return callForValue(ReservationServiceGrpc.getListReservationsMethod(), request);
   }
 
   public ListReservationsResponse listReservations(ListReservationsRequest request) {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.api.FailureScenario;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
@@ -30,8 +31,8 @@ import org.netquorum.client.ConnectionPool.Timer;
  * was complete. So no attempt undoes a write that began after the caller gave up.
  */
 final class RetryingCall<Q, R> {
-  /** A controller starts to answer within 5 s. */
-  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
+  /** A controller starts to answer within 5 s, except for a simulation. */
+  static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
   private static final long MAX_BACKOFF_MILLIS = 500;
   private static final long FAILOVER_BACKOFF_MILLIS = 5;
@@ -294,6 +295,17 @@ final class RetryingCall<Q, R> {
     return outcomeUnknown || lastRefusal == null ? failure : lastRefusal;
   }
 
+  private long getRemainingPollNanos() {
+    return Math.max(0, startNanos + longPollNanos - System.nanoTime());
+  }
+
+  /** Returns the request with the part of its wait_for_change_ms that has not passed. */
+  @SuppressWarnings("unchecked") // Only a ViewRequest is a long poll.
+  private Q shortenLongPoll() {
+    int waitMillis = (int) Math.ceilDiv(getRemainingPollNanos(), 1_000_000);
+    return (Q) ((ViewRequest) request).toBuilder().setWaitForChangeMs(waitMillis).build();
+  }
+
   private static boolean hasRetryAge(Message write) {
     FieldDescriptor field = write.getDescriptorForType().findFieldByName("retry_age_ms");
     return field != null && write.hasField(field);
@@ -331,6 +343,9 @@ final class RetryingCall<Q, R> {
     private volatile @Nullable Timer stallTimer;
     private volatile long lastProgressNanos = System.nanoTime();
     private volatile boolean isEnded;
+
+    /** Above that of every connection until the attempt is sent. */
+    private volatile int connectionNumber = Integer.MAX_VALUE;
 
     Attempt(Endpoint endpoint) {
       this.endpoint = endpoint;
@@ -398,11 +413,14 @@ final class RetryingCall<Q, R> {
     }
 
     private void send() {
-      lastProgressNanos = System.nanoTime() + longPollNanos;
+      Q attemptRequest = longPollNanos > 0 && attemptCount > 1 ? shortenLongPoll() : request;
+      lastProgressNanos = System.nanoTime() + getRemainingPollNanos();
+      connectionNumber = endpoint.getConnectionNumber();
       long remainingNanos = deadlineNanos - System.nanoTime();
       boolean canHaveLargeReply = !kind.isWrite() && !CallMultiplexer.canCarry(request);
-      Q sessionRequest = session == null ? request : session.startRead(request);
-      if (canHaveLargeReply) {
+      Q sessionRequest = session == null ? attemptRequest : session.startRead(attemptRequest);
+      // The probes alone decide whether a controller still works on a simulation.
+      if (canHaveLargeReply && !(request instanceof FailureScenario)) {
         checkProgress();
       }
       Supplier<Q> sent =
@@ -416,7 +434,7 @@ final class RetryingCall<Q, R> {
               kind.isWrite() ? RetryingCall.this::encodeFence : null,
               kind == Kind.WRITE || canHaveLargeReply
                   ? remainingNanos
-                  : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS + longPollNanos),
+                  : Math.min(remainingNanos, ATTEMPT_TIMEOUT_NANOS),
               this);
     }
 
@@ -466,12 +484,22 @@ final class RetryingCall<Q, R> {
 
     @Override
     public void failOver() {
-      Transmission started = transmission;
-      if (!settings.singleAttempt()
-          && (kind != Kind.WRITE || started == null || !started.isTransmitted())
-          && settings.selector().hasAlternative(endpoint)) {
+      if (canRepeat() && settings.selector().hasAlternative(endpoint)) {
         cancel("the controller is unresponsive or not ready");
       }
+    }
+
+    @Override
+    public void leaveConnectionsBefore(int readyConnectionNumber) {
+      if (connectionNumber < readyConnectionNumber && canRepeat()) {
+        cancel("the controller is unresponsive");
+      }
+    }
+
+    private boolean canRepeat() {
+      Transmission started = transmission;
+      return !settings.singleAttempt()
+          && (kind != Kind.WRITE || started == null || !started.isTransmitted());
     }
 
     @Override

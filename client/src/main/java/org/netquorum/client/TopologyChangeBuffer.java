@@ -16,8 +16,11 @@ final class TopologyChangeBuffer {
   private static final double MAX_AGE_MILLIS = 500;
   private static final int MAX_LINKS_PER_MESSAGE = 20_000;
 
-  /** The bound on the ratio of the client's and the controller's clock rates. */
-  private static final double MAX_CLOCK_RATE_RATIO = 1.01;
+  /** A stream whose messages arrive too old for this long is replaced. */
+  private static final long MIN_LATE_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** Each stream repeats the scope, so the timeout doubles while they all are late. */
+  private static final int MAX_DOUBLING_COUNT = 4;
 
   private final LongSupplier nanoClock;
 
@@ -26,12 +29,15 @@ final class TopologyChangeBuffer {
 
   private @Nullable TopologyView lastMessage;
 
-  /** When the last message would have arrived with the shortest delay of its stream. */
-  private long receivedNanos;
+  /** The earliest time at which the controller can have received the call of the stream. */
+  private long startNanos;
 
-  /** The {@code watch_elapsed_ms} of the stream's last message, or 0 before its first. */
-  private double elapsedMillis;
+  /** The earliest time at which the controller can have created the last message. */
+  private long createdNanos;
 
+  private boolean isLate;
+  private long lateSinceNanos;
+  private int lateStreamCount;
   private boolean isReset;
   private boolean isClosed;
 
@@ -39,19 +45,20 @@ final class TopologyChangeBuffer {
     this.nanoClock = nanoClock;
   }
 
+  /** Must precede the transmission of the stream's call. */
   synchronized void startStream() {
-    elapsedMillis = 0;
+    startNanos = nanoClock.getAsLong();
+    isLate = false;
   }
 
-  synchronized void addMessage(TopologyView message) {
+  /** Returns false if the stream should be replaced, since its messages arrive too old. */
+  synchronized boolean addMessage(TopologyView message) {
     long nowNanos = nanoClock.getAsLong();
-    long intervalNanos =
-        (long) ((message.getWatchElapsedMs() - elapsedMillis) * MAX_CLOCK_RATE_RATIO * 1e6);
-    receivedNanos =
-        elapsedMillis == 0
-            ? nowNanos
-            : receivedNanos + Math.min(nowNanos - receivedNanos, intervalNanos);
-    elapsedMillis = message.getWatchElapsedMs();
+    long elapsedNanos = (long) (message.getWatchElapsedMs() * 1e6);
+    // The controller's clock may run faster than this one. A slower one only raises the ages.
+    startNanos += Math.min(0, nowNanos - elapsedNanos - startNanos);
+    // Releases before 0.3.0 send no watch_elapsed_ms.
+    createdNanos = elapsedNanos == 0 ? nowNanos : startNanos + elapsedNanos;
     lastMessage = message;
     if (message.getReset()) {
       isReset = true;
@@ -69,6 +76,23 @@ final class TopologyChangeBuffer {
       changedLinks.put(key, link);
     }
     notifyAll();
+    return checkLateness(message, nowNanos);
+  }
+
+  private boolean checkLateness(TopologyView message, long nowNanos) {
+    if (message.getAgeMs() + (nowNanos - createdNanos) / 1e6 <= MAX_AGE_MILLIS) {
+      isLate = false;
+      lateStreamCount = 0;
+    } else if (!isLate || message.getIncomplete()) {
+      // The transfer of a large scope delays its own messages.
+      isLate = true;
+      lateSinceNanos = nowNanos;
+    } else if (nowNanos - lateSinceNanos > MIN_LATE_TIMEOUT_NANOS << lateStreamCount) {
+      isLate = false;
+      lateStreamCount = Math.min(lateStreamCount + 1, MAX_DOUBLING_COUNT);
+      return false;
+    }
+    return true;
   }
 
   synchronized void close() {
@@ -83,7 +107,7 @@ final class TopologyChangeBuffer {
    */
   synchronized @Nullable TopologyView takeMessage() throws InterruptedException {
     while (true) {
-      double heldMillis = (nanoClock.getAsLong() - receivedNanos) / 1e6;
+      double heldMillis = (nanoClock.getAsLong() - createdNanos) / 1e6;
       if (lastMessage != null
           && (lastMessage.getAgeMs() + heldMillis <= MAX_AGE_MILLIS || hasFinalRemoval())) {
         return removeChanges(lastMessage, heldMillis);

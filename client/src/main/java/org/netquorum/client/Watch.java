@@ -2,9 +2,7 @@ package org.netquorum.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ClientStreamTracer;
 import io.grpc.Context;
-import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -17,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Reason;
 import org.netquorum.api.TopologyView;
@@ -32,6 +31,9 @@ public final class Watch implements AutoCloseable {
 
   /** Exceeds the period in which a controller with a quorum verifies its inventory. */
   private static final double MAX_INVENTORY_AGE_MILLIS = 5_000;
+
+  /** A busy controller can delay the first message, so its timeout doubles up to this. */
+  private static final long MAX_SILENCE_NANOS = 16 * RetryingCall.ATTEMPT_TIMEOUT_NANOS;
 
   private final RetryingCall.Settings settings;
   private final Context.CancellableContext context = Context.ROOT.withCancellation();
@@ -49,8 +51,17 @@ public final class Watch implements AutoCloseable {
       BiFunction<Q, R, Q> resume,
       Consumer<R> consumer) {
     Watch watch = new Watch(settings);
-    return watch.startThread(
-        () -> watch.receiveMessages(method, request, resume, consumer, watch::readOnWatchThread));
+    return watch.startThread(() ->
+        watch.receiveMessages(
+            method,
+            request,
+            resume,
+            () -> {},
+            message -> {
+              consumer.accept(message);
+              return true;
+            },
+            watch::readOnWatchThread));
   }
 
   /** Starts a topology watch, which keeps receiving while its consumer blocks. */
@@ -66,11 +77,9 @@ public final class Watch implements AutoCloseable {
                 view.getSessionToken().isEmpty()
                     ? request
                     : request.toBuilder().setSessionToken(view.getSessionToken()).build(),
+            buffer::startStream,
             buffer::addMessage,
-            (call, request, handler) -> {
-              buffer.startStream();
-              return readOnIoThread(call, request, handler);
-            }));
+            Watch::readOnIoThread));
     receiver.termination.whenComplete((_, _) -> buffer.close());
     Watch watch = new Watch(settings);
     watch.context.addListener(_ -> receiver.close(), Runnable::run);
@@ -159,15 +168,18 @@ public final class Watch implements AutoCloseable {
     context.cancel(null);
   }
 
+  /** {@code consumer} returns false to have the stream replaced. */
   private <Q, R> void receiveMessages(
       MethodDescriptor<Q, R> method,
       Q firstRequest,
       BiFunction<Q, R, Q> resume,
-      Consumer<R> consumer,
+      Runnable onStreamStart,
+      Predicate<R> consumer,
       StreamReader<Q, R> reader)
       throws InterruptedException {
     AtomicReference<Q> request = new AtomicReference<>(firstRequest);
     Endpoint previous = null;
+    long silenceTimeoutNanos = RetryingCall.ATTEMPT_TIMEOUT_NANOS;
     while (!context.isCancelled() && !settings.pool().isClosed()) {
       Endpoint endpoint;
       try {
@@ -180,16 +192,16 @@ public final class Watch implements AutoCloseable {
       AtomicBoolean hasOldInventory = new AtomicBoolean();
       Endpoint.ActiveCall activeCall = createActiveCall(endpoint, attempt, hasOldInventory);
       endpoint.addCall(activeCall);
+      StreamMonitor monitor =
+          new StreamMonitor(settings.pool(), endpoint, attempt, silenceTimeoutNanos, onStreamStart);
+      monitor.checkProgress();
       Context outer = attempt.attach();
       try {
         Throwable failure =
             reader.readStream(
                 endpoint
                     .getChannel()
-                    .newCall(
-                        method,
-                        CallOptions.DEFAULT.withStreamTracerFactory(
-                            createProgressTracer(endpoint))),
+                    .newCall(method, CallOptions.DEFAULT.withStreamTracerFactory(monitor)),
                 Objects.requireNonNull(request.get()),
                 message -> {
                   if (firstRequest instanceof ViewRequest scope && scope.getPartial()) {
@@ -198,7 +210,11 @@ public final class Watch implements AutoCloseable {
                     hasOldInventory.set(
                         ((TopologyView) message).getInventoryAgeMs() > MAX_INVENTORY_AGE_MILLIS);
                   }
-                  consumer.accept(message);
+                  monitor.runConsumer(() -> {
+                    if (!consumer.test(message)) {
+                      attempt.cancel(null);
+                    }
+                  });
                   request.updateAndGet(current -> resume.apply(current, message));
                 });
         if (failure != null) {
@@ -209,6 +225,10 @@ public final class Watch implements AutoCloseable {
         endpoint.removeCall(activeCall);
       }
       previous = endpoint;
+      silenceTimeoutNanos =
+          monitor.hasMissedFirstMessage()
+              ? Math.min(2 * silenceTimeoutNanos, MAX_SILENCE_NANOS)
+              : RetryingCall.ATTEMPT_TIMEOUT_NANOS;
       Thread.sleep(RECONNECT_DELAY_MILLIS);
     }
   }
@@ -231,22 +251,6 @@ public final class Watch implements AutoCloseable {
         if (connectionNumber > attemptConnectionNumber || hasOldInventory.get()) {
           attempt.cancel(null);
         }
-      }
-    };
-  }
-
-  /** A probe waits behind a large message, so each of its bytes shows that the controller works. */
-  private static ClientStreamTracer.Factory createProgressTracer(Endpoint endpoint) {
-    return new ClientStreamTracer.Factory() {
-      @Override
-      public ClientStreamTracer newClientStreamTracer(
-          ClientStreamTracer.StreamInfo info, Metadata headers) {
-        return new ClientStreamTracer() {
-          @Override
-          public void inboundWireSize(long bytes) {
-            endpoint.recordActivity();
-          }
-        };
       }
     };
   }

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.netquorum.api.CallBatch;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
@@ -26,6 +28,7 @@ import org.netquorum.api.GetFenceRequest;
 import org.netquorum.api.GetFenceResponse;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ResultBatch;
 
 /** A gRPC server on loopback that records requests and answers them with scripted handlers. */
 final class FakeController implements AutoCloseable {
@@ -40,6 +43,11 @@ final class FakeController implements AutoCloseable {
   volatile String degradedReason = "";
   volatile boolean paused;
   volatile boolean issuesFences = true;
+
+  volatile int apiVersion;
+
+  /** Serves each MultiplexCalls stream; null leaves that method unimplemented. */
+  volatile Function<StreamObserver<ResultBatch>, StreamObserver<CallBatch>> streamHandler;
 
   /** The sequence number of the next fence. */
   volatile long sequence;
@@ -72,11 +80,19 @@ final class FakeController implements AutoCloseable {
     registry.addService(
         new CallServiceGrpc.CallServiceImplBase() {
           @Override
+          public StreamObserver<CallBatch> multiplexCalls(StreamObserver<ResultBatch> observer) {
+            return streamHandler == null
+                ? super.multiplexCalls(observer)
+                : streamHandler.apply(observer);
+          }
+
+          @Override
           public void getFence(GetFenceRequest request, StreamObserver<GetFenceResponse> observer) {
             if (issuesFences) {
               sendResponse(
                   observer,
                   GetFenceResponse.newBuilder()
+                      .setApiVersion(apiVersion)
                       .setFence(
                           new FenceToken(0, 0, sequence, 0, 0, sequence, 0, false).formatText())
                       .build());

@@ -32,19 +32,40 @@ class TopologyChangeBufferTest {
   }
 
   @Test
-  void ageIncludesTheDelayBeyondTheShortestOfTheStream() throws InterruptedException {
-    assertEquals(100, receiveAgeMillis(1_000, 10));
-    assertEquals(298, receiveAgeMillis(1_400, 210), 0.01);
-    assertEquals(100, receiveAgeMillis(1_401, 410));
-    // The clock rates differ by 0.9%.
-    assertEquals(100, receiveAgeMillis(1_010_401, 1_000_410));
+  void ageIncludesEveryDelaySinceTheCall() throws InterruptedException {
+    nowMillis = 1_000;
     buffer.startStream();
-    assertEquals(100, receiveAgeMillis(1_020_000, 10));
+    assertEquals(390, receiveAgeMillis(1_300, 10));
+    assertEquals(100, receiveAgeMillis(1_410, 410));
+    // A lasting delay is not taken for a difference of the clock rates.
+    assertEquals(400, receiveAgeMillis(1_910, 610));
+    assertEquals(400, receiveAgeMillis(101_910, 100_610));
+    // The controller's clock has gained 900 ms.
+    assertEquals(100, receiveAgeMillis(201_000, 200_900));
+    assertEquals(300, receiveAgeMillis(201_400, 201_100));
 
+    buffer.startStream();
     nowMillis += 2_000;
     buffer.addMessage(createMessage().setWatchElapsedMs(210).build());
     buffer.close();
     assertNull(buffer.takeMessage());
+  }
+
+  @Test
+  void streamIsReplacedOnceItsMessagesStayTooOld() {
+    for (int timeoutMillis : new int[] {1_000, 2_000}) {
+      buffer.startStream();
+      nowMillis += 5_000;
+      assertTrue(
+          buffer.addMessage(createMessage().setWatchElapsedMs(1).setIncomplete(true).build()));
+      nowMillis += 5_000;
+      assertTrue(
+          buffer.addMessage(createMessage().setWatchElapsedMs(2).setIncomplete(true).build()));
+      nowMillis += timeoutMillis;
+      assertTrue(buffer.addMessage(createMessage().setWatchElapsedMs(3).build()));
+      nowMillis += 1;
+      assertFalse(buffer.addMessage(createMessage().setWatchElapsedMs(4).build()));
+    }
   }
 
   private double receiveAgeMillis(long arrivalMillis, double elapsedMillis)

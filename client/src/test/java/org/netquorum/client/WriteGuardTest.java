@@ -14,17 +14,43 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.netquorum.api.CreateTokenRequest;
 import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.ListReservationsRequest;
 import org.netquorum.api.LoadTopologyResponse;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
+import org.netquorum.api.Reservation;
+import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 
 /** Writes that the client must not send. */
 @Timeout(60)
 class WriteGuardTest {
+  private static final ReserveRequest PROTECTED_RESERVE =
+      ReserveRequest.newBuilder().setProtection(Protection.STANDBY).build();
+
+  @Test
+  void guardedWritesShareTheStreamOfAReleaseThatKnowsThem() throws Exception {
+    try (FakeController controller = new FakeController();
+        NetquorumClient client = NetquorumClient.newBuilder(List.of(controller.url)).build()) {
+      controller.apiVersion = 4;
+      controller.setHandler(
+          ReservationServiceGrpc.getReserveMethod(),
+          (_, observer) -> FakeController.sendResponse(observer, Reservation.getDefaultInstance()));
+      List<FakeCallStream> streams = FakeCallStream.serveStreams(controller);
+      for (int count = 0; count < 20; count++) {
+        client.reserve(PROTECTED_RESERVE);
+      }
+      assertEquals(4, streams.getFirst().calls.size());
+    }
+  }
+
   @Test
   void dryRunIsNotSentToAReleaseThatWouldApplyIt() throws Exception {
     try (FakeController controller = new FakeController();
@@ -47,9 +73,23 @@ class WriteGuardTest {
     try (FakeController controller = new FakeController();
         NetquorumClient client = NetquorumClient.newBuilder(List.of(controller.url)).build()) {
       // Later reservation calls share a stream.
+      List<FakeCallStream> streams = FakeCallStream.serveStreams(controller);
       for (int count = 0; count < 20; count++) {
         assertNotSent(() -> client.reserve(ReserveRequest.newBuilder().setDryRun(true).build()));
+        assertNotSent(() -> client.reserve(PROTECTED_RESERVE));
       }
+      assertNotSent(() -> client.reserve(ReserveRequest.newBuilder().setPriority(0).build()));
+      assertNotSent(
+          () -> client.reserve(ReserveRequest.newBuilder().setDescription("text").build()));
+      assertNotSent(() ->
+          client.resize(ResizeRequest.newBuilder().setProtection(Protection.STANDBY).build()));
+      assertNotSent(
+          () -> client.createToken(CreateTokenRequest.newBuilder().setHighestPriority(7).build()));
+      assertNotSent(() ->
+          client.listReservations(
+              ListReservationsRequest.newBuilder().setUnprotected(true).build()));
+      assertNotSent(() -> client.listLinks(ListLinksRequest.newBuilder().setDown(true).build()));
+      assertTrue(streams.getFirst().calls.isEmpty());
       assertNotSent(() -> client.removeLink(RemoveLinkRequest.getDefaultInstance()));
       assertNotSent(() ->
           client.removeSwitch(
