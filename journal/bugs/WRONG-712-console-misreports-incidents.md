@@ -6,7 +6,7 @@
 |---|---|---|
 | "Hit by failures: None" after a switch fault, lost probes or a preemption | The page asked for one cause | `hits.js` asks for each of five causes, and merges the pages by event number. One request without a cause would page through all writes |
 | The victims of a restoration were missing | Their events name no link, and their paths avoid the failed one | A second table has the preemptions within 10 s of the failure. Its heading says that the time is the only relation |
-| A forced removal listed its `DOWN` reservation under a link failure | The events have that cause (WRONG-693) | None in the page |
+| A forced removal listed its `DOWN` reservation under a link failure | The events have that cause (WRONG-693) | The removal's row also lists the `LINK_DOWN` events of the next minute |
 | A click on a path opened a parallel link | The first link of the line was taken | A failed link, then that of a drawn path; a list has the others |
 | A reservation without its standby path was a green `INSTALLED` | Only its own panel looked | `UNPROTECTED` in every table, a total and a filter |
 | A switch that the path never left listed it as hit | Only the old paths were tested | The new paths must have left it, or its own link must have failed |

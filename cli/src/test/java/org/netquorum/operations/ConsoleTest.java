@@ -15,8 +15,10 @@ import org.netquorum.api.Match;
 import org.netquorum.api.Node;
 import org.netquorum.api.Protection;
 import org.netquorum.api.ReleaseRequest;
+import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.ReservationState;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.RevokeTokenRequest;
 import org.netquorum.api.Tenant;
 import org.netquorum.api.Topology;
@@ -169,7 +171,13 @@ class ConsoleTest extends BrowserFixture {
       Thread.sleep(10_500);
       cluster.waitUntilHealthy(TestCluster.CONTROLLERS);
       cluster.client.reserve(
-          createRequest("urgent").setPriority(0).setBandwidthMbps(600_000).build());
+          createRequest("urgent")
+              .setPriority(0)
+              .setBandwidthMbps(600_000)
+              .setMaxDelayUs(20)
+              .build());
+      // The first bound selects the repaired link even if it is damped.
+      cluster.client.resize(ResizeRequest.newBuilder().setId("urgent").setMaxDelayUs(1000).build());
       cluster.client.reserve(
           createRequest("victim").setPriority(7).setBandwidthMbps(600_000).build());
       cluster.runCommand("local", "network", "down", "b", "2").assertSuccess();
@@ -184,6 +192,13 @@ class ConsoleTest extends BrowserFixture {
       clickButton("#events tr:nth-child(3) button");
       waitForText("impact-table", "earlier moved released");
       assertFalse(getText("#impact-table").contains("urgent"));
+
+      cluster.client.reserve(createRequest("leaf").setDestination("e").build());
+      cluster.client.removeLink(
+          RemoveLinkRequest.newBuilder().setSwitch("e").setPort(1).setForce(true).build());
+      waitForText("events", "link removed");
+      clickButton("#events button[value*=removalTime]");
+      waitForText("impact-table", "leaf down");
       assertNoScriptErrors();
     }
   }

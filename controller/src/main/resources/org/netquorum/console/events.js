@@ -14,14 +14,14 @@ const eventPager = new Pager("events", "Newer", "Older");
 export const formatName = (name) => name.toLowerCase().replaceAll("_", " ");
 
 // Returns a button that lists the reservations that left a link or, with port 0, a switch: for cause,
-// by default for any failure. failure is a LINK_FAILED event that narrows the list.
-function createImpactAction(switchId, port, label, cause, failure) {
-  const causes = cause && (failure || !FAILURE_CAUSES.includes(cause)) ? [cause] : undefined;
-  return createAction("impact", JSON.stringify({ switchId, port, label, causes, failure }), label);
+// by default for any failure. bounds has the further fields of a selection in impact.js.
+function createImpactAction(switchId, port, label, cause, bounds = {}) {
+  const causes = cause && (bounds.failure || !FAILURE_CAUSES.includes(cause)) ? [cause] : undefined;
+  return createAction("impact", JSON.stringify({ switchId, port, label, causes, ...bounds }), label);
 }
 
-export function createLinkAction(link, cause, failure) {
-  return createImpactAction(link.source, link.source_port, formatLink(link), cause, failure);
+export function createLinkAction(link, cause, bounds) {
+  return createImpactAction(link.source, link.source_port, formatLink(link), cause, bounds);
 }
 
 export function createTime(event) {
@@ -38,9 +38,10 @@ export function createKind(event) {
 function createSubject(event) {
   const failure = event.kind === "LINK_FAILED" ? { number: event.number, time: event.time, cause: event.cause } : undefined;
   const cause = failure?.cause ?? RESULTING_CAUSES[event.kind];
+  const bounds = { failure, removalTime: event.kind.endsWith("_REMOVED") ? event.time : undefined };
   return event.reservation_id ? createAction("reservation", event.reservation_id, event.reservation_id)
-    : event.link ? createLinkAction(event.link, cause, failure)
-    : event.switch ? createImpactAction(event.switch, event.port, event.switch + (event.port ? `:${event.port}` : ""), cause)
+    : event.link ? createLinkAction(event.link, cause, bounds)
+    : event.switch ? createImpactAction(event.switch, event.port, event.switch + (event.port ? `:${event.port}` : ""), cause, bounds)
     : event.token || event.tenant;
 }
 

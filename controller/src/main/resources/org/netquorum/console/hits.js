@@ -5,10 +5,12 @@ const EVENT_PAGE_SIZE = 100;
 const MAX_REQUEST_COUNT = 10;
 // The event of a preemption names no link, and may precede or follow that of the restoration.
 const PREEMPTION_MARGIN_MILLIS = 10_000;
+const REMOVAL_MARGIN_MILLIS = 60_000;
 
 export const FAILURE_CAUSES = ["LINK_DOWN", "LINK_SUSPECT", "SWITCH_FAULT", "DELAY_EXCEEDED", "PREEMPTION"];
 
 const fetchEvents = (parameters, signal) => fetchJson(formatPath("events", parameters), signal);
+const addMillis = (time, millis) => new Date(Date.parse(time) + millis).toISOString();
 
 export function isLinkOfElement(link, { switchId, port }) {
   const isSelected = (endId, endPort) => endId === switchId && [0, endPort].includes(port);
@@ -50,12 +52,15 @@ async function fetchHitsOfCause(selection, parameters, rowCount, signal) {
 
 // Returns a page of at most rowCount events, newest first. A page token is the number of its first event.
 export async function fetchHits(selection, filter, pageToken, rowCount, signal) {
-  const { switchId, port, causes } = selection;
+  const { switchId, port, causes, removalTime } = selection;
   const parameters = {
     switch: switchId, port, ...filter, newest_first: true, page_size: EVENT_PAGE_SIZE,
     page_token: pageToken || await fetchLastNumber(selection, signal),
   };
-  const results = await Promise.all(causes.map((cause) => fetchHitsOfCause(selection, { ...parameters, cause }, rowCount, signal)));
+  // A reservation for which a removal had no detour can leave the link afterwards, as if it had failed.
+  const queries = [...causes.map((cause) => ({ cause })),
+    ...removalTime ? [{ cause: "LINK_DOWN", since: removalTime, until: addMillis(removalTime, REMOVAL_MARGIN_MILLIS) }] : []];
+  const results = await Promise.all(queries.map((query) => fetchHitsOfCause(selection, { ...parameters, ...query }, rowCount, signal)));
   // Only above this number have all causes been searched.
   const nextNumber = Math.max(...results.map((result) => result.nextNumber));
   const events = results.flatMap((result) => result.events).filter((event) => event.number > nextNumber)
@@ -77,9 +82,8 @@ export async function fetchPreemptions(selection, filter, pageToken, rowCount, s
   }
   const { events: [last = failure] } =
     await fetchEvents({ ...newest, cause: failure.cause, page_token: await fetchLastNumber(selection, signal) }, signal);
-  const addMillis = ({ time }, millis) => new Date(Date.parse(time) + millis).toISOString();
   return fetchEvents({
     cause: "PREEMPTION", ...filter, newest_first: true, page_size: rowCount, page_token: pageToken,
-    since: addMillis(failure, -PREEMPTION_MARGIN_MILLIS), until: addMillis(last, PREEMPTION_MARGIN_MILLIS),
+    since: addMillis(failure.time, -PREEMPTION_MARGIN_MILLIS), until: addMillis(last.time, PREEMPTION_MARGIN_MILLIS),
   }, signal);
 }

@@ -11,8 +11,8 @@ const ROW_COUNT = 10;
 const SHORT_ROW_COUNT = 5;
 const HEADINGS = { DRAIN: "Moved by drains", INVENTORY_CHANGE: "Changed by the operator" };
 
-// {switchId, port, label, causes, failure}; port 0 selects the whole switch. failure is optional, and
-// has the number, time and cause of one LINK_FAILED event.
+// {switchId, port, label, causes, failure, removalTime}; port 0 selects the whole switch. The last two are
+// optional. failure has the number, time and cause of one LINK_FAILED event.
 let selection = null;
 // The links between the same two elements of the map as the selected one.
 let bundleLinks = [];
