@@ -56,7 +56,7 @@ final class ClientOptions {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "The limit for a request and its retries. Default: 15.")
+      description = "The limit for a request and its retries. Default: 15; 40 for add-controller.")
   private double timeoutSeconds = 15;
 
   NetquorumClient connect() throws IOException {

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.ClusterServiceGrpc;
@@ -29,6 +30,9 @@ import org.netquorum.init.ClusterInitializer;
 import org.netquorum.model.Member;
 import org.netquorum.model.VersionRange;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IDefaultValueProvider;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -48,8 +52,19 @@ final class LifecycleCommands {
 
   @Command(
       name = "add-controller",
+      defaultValueProvider = AddController.DefaultTimeout.class,
       description = "Makes a running controller from \"init --add\" a member.")
   static final class AddController extends Operation {
+    /** Outlasts the 30 s for which the leader lets a new controller catch up. */
+    static final class DefaultTimeout implements IDefaultValueProvider {
+      @Override
+      public @Nullable String defaultValue(ArgSpec argument) {
+        return argument instanceof OptionSpec option && option.longestName().equals("--timeout")
+            ? "40"
+            : null;
+      }
+    }
+
     @Parameters(paramLabel = "CONFIG", description = "The new controller's config.json.")
     Path configFile;
 

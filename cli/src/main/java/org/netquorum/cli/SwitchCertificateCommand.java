@@ -34,7 +34,7 @@ final class SwitchCertificateCommand {
         names = "--dpid",
         split = ",",
         paramLabel = "N",
-        converter = UnsignedLongConverter.class,
+        converter = DpidConverter.class,
         description = "In decimal. The bridges of one Open vSwitch share a certificate; list all.")
     private List<Long> dpids = new ArrayList<>();
 
