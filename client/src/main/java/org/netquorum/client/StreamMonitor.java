@@ -71,7 +71,7 @@ final class StreamMonitor extends ClientStreamTracer.Factory {
         onStart.run();
       }
 
-      /** A probe waits behind a large message, so each byte shows that the controller works. */
+      // A probe waits behind a large message, so each byte shows that the controller works.
       @Override
       public void inboundWireSize(long bytes) {
         lastProgressNanos = System.nanoTime();
