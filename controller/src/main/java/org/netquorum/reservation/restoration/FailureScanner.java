@@ -356,7 +356,8 @@ public final class FailureScanner implements ReservationTable.Listener {
   private void addSuspectedRecord(ReservationRecord record) {
     if (pathHealth.selectAction(record).cause() != DecisionCause.PROTECTION) {
       suspectedRecords.add(record);
-    return; }
+      return;
+    }
     Share planned = findPlannedShare();
     if (planned != null && planned.containsSlot(record.slot())) {
       sink.addAffected(record);
