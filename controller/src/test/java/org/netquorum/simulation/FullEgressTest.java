@@ -20,6 +20,8 @@ class FullEgressTest extends ThreeRouteFixture {
   @ValueSource(booleans = {false, true})
   void restorationTakesALongerDetourWhoseEgressRulesExist(boolean isLimitDeclared) {
     Topology.Builder topology = createTopology(/* delayOfYMicros= */ 2000);
+    // A nearly full y would make the planner add z as an alternative.
+    topology.getLinksBuilderList().forEach(link -> link.setCapacityMbps(10_000));
     if (isLimitDeclared) {
       topology.getNodesBuilder(1).setMaxRules(MAX_RULE_COUNT);
     }

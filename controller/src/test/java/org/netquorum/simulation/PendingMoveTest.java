@@ -79,7 +79,9 @@ class PendingMoveTest extends ThreeRouteFixture {
   void resizesDelayNeitherADrainNorTheNextStandbyPath() {
     startCluster();
     reserve(createProtected().build());
-    for (int step = 0; step < 250; step++) {
+    // The source answers more slowly than the resizes come.
+    getSwitch("a").setSlowdown(2000);
+    for (int step = 0; step < 500; step++) {
       deployment.startCall(
           1,
           ReservationServiceGrpc.getResizeMethod(),
@@ -90,7 +92,7 @@ class PendingMoveTest extends ThreeRouteFixture {
             InventoryServiceGrpc.getStartDrainMethod(),
             DrainElementRequest.newBuilder().setSwitch("x").build());
       }
-      advanceMillis(40);
+      advanceMillis(20);
     }
     assertEquals("ayb+azb", readPair());
   }

@@ -123,6 +123,7 @@ final class ProposalDecider {
       EncodedRecord record = state.viewRecord(confirmations.getSlots(index));
       long revision = confirmations.getRevisions(index);
       if (record != null && record.canConfirm(role, revision)) {
+        revision = unconfirmedResizes.findEquivalentRevision(record, role, revision);
         addKeyIfActive(record);
         log.getWriter().addConfirm(record.getSlot(), role, revision);
         long neededMbps = unconfirmedResizes.confirmRevision(record, role, revision);

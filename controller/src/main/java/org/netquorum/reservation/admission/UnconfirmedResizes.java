@@ -21,7 +21,7 @@ final class UnconfirmedResizes {
   private record Peak(long revision, long bandwidthMbps) {}
 
   /** The revisions of {@code peaks} ascend to the record's, and their bandwidths descend. */
-  private record Series(long firstRevision, List<Peak> peaks) {
+  private record Series(boolean isActive, long firstRevision, List<Peak> peaks) {
     boolean endsAt(long revision) {
       return peaks.getLast().revision() == revision;
     }
@@ -34,16 +34,20 @@ final class UnconfirmedResizes {
   /** {@code record} is the state before the resize that creates {@code revision}. */
   void addResize(ReservationRecord record, long revision, long bandwidthMbps) {
     for (Leg leg : record.legs()) {
-      if (leg.isActive() && leg.confirmedRevision() != record.revision()) {
-        addPeak(new LegKey(record.slot(), leg.role()), record, revision, bandwidthMbps);
+      if ((leg.isActive() || leg.role().isStandby())
+          && leg.confirmedRevision() != record.revision()) {
+        addPeak(leg, record, revision, bandwidthMbps);
       }
     }
   }
 
-  private void addPeak(LegKey key, ReservationRecord record, long revision, long bandwidthMbps) {
+  private void addPeak(Leg leg, ReservationRecord record, long revision, long bandwidthMbps) {
+    var key = new LegKey(record.slot(), leg.role());
     Series series = seriesByLeg.get(key);
-    if (series == null || !series.endsAt(record.revision())) {
-      series = new Series(record.revision(), new ArrayList<>(2));
+    if (series == null
+        || !series.endsAt(record.revision())
+        || series.isActive() != leg.isActive()) {
+      series = new Series(leg.isActive(), record.revision(), new ArrayList<>(2));
       series.peaks().add(new Peak(record.revision(), record.bandwidthMbps()));
       seriesByLeg.put(key, series);
     }
@@ -55,6 +59,23 @@ final class UnconfirmedResizes {
       peaks.add(new Peak(mergedRevision, peaks.removeLast().bandwidthMbps()));
     }
     peaks.add(new Peak(revision, bandwidthMbps));
+  }
+
+  /**
+   * Returns the revision to log for a confirmation of {@code revision}. Only that of the newest one
+   * ends an inactive standby leg, and resizes change nothing for such a leg.
+   */
+  long findEquivalentRevision(EncodedRecord record, LegRole role, long revision) {
+    Series series =
+        role.isStandby() && !record.isLegActive(role)
+            ? seriesByLeg.get(new LegKey(record.getSlot(), role))
+            : null;
+    return series != null
+            && !series.isActive()
+            && revision >= series.firstRevision()
+            && series.endsAt(record.getRevision())
+        ? record.getRevision()
+        : revision;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.Leg;
+import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.PathStage;
@@ -44,6 +45,9 @@ final class IngressEntry extends RuleEntry {
 
   /** The revision that {@link #confirmEarlierPath} has reported since the listing, or 0. */
   private long reportedPathRevision;
+
+  /** The unreleased record at the last meter command, until {@link #confirmMeteredRevision}. */
+  private @Nullable ReservationRecord meteredRecord;
 
   private @Nullable FlowRule installedRule;
 
@@ -156,6 +160,7 @@ final class IngressEntry extends RuleEntry {
     super.reset();
     reportedLegs.clear();
     reportedPathRevision = 0;
+    meteredRecord = null;
     if (returnGuard != null) {
       returnGuard.reset();
     }
@@ -245,6 +250,7 @@ final class IngressEntry extends RuleEntry {
       }
       if (!record.isConfirmed() && !awaitsObsoleteRule(record)) {
         confirmLegs(state, record);
+        confirmMeteredRevision(state, record);
         if (state.hops() == HopStatus.OVERDUE) {
           confirmEarlierPath(state, record);
         }
@@ -300,15 +306,47 @@ final class IngressEntry extends RuleEntry {
         && state.installedRateKbps() != MeterTable.ABSENT
         && state.installedRateKbps() <= path.bookedMbps() * 1000) {
       reportedPathRevision = path.revision();
-      table
-          .getRevalidations()
-          .runAfterChange(
-              changeNumber,
-              () ->
-                  getContext()
-                      .installListener()
-                      .onIngressConfirmed(record.slot(), leg.role(), path.revision()));
+      reportRevision(record.slot(), leg.role(), path.revision());
     }
+  }
+
+  /**
+   * If resizes come faster than the switch answers, it never reflects the newest one. Its paths are
+   * then confirmed with the revision whose rate the meter has.
+   */
+  private void confirmMeteredRevision(IngressState state, ReservationRecord record) {
+    ReservationRecord metered = meteredRecord;
+    if (metered == null
+        || metered.revision() == record.revision()
+        || !hasSamePaths(metered, record)) {
+      return;
+    }
+    for (Leg leg : record.legs()) {
+      if (!leg.isPathConfirmed()
+          && leg.confirmedRevision() < metered.revision()
+          && state.isReflected(metered, leg)) {
+        meteredRecord = null;
+        reportRevision(record.slot(), leg.role(), metered.revision());
+      }
+    }
+  }
+
+  private static boolean hasSamePaths(ReservationRecord earlier, ReservationRecord record) {
+    return earlier.createdRevision() == record.createdRevision()
+        && earlier.phase() == ReservationRecord.Phase.ACTIVE
+        && listPathRevisions(earlier).equals(listPathRevisions(record))
+        && earlier.getFirstLink() == record.getFirstLink();
+  }
+
+  private static List<Long> listPathRevisions(ReservationRecord record) {
+    return record.listCurrentPaths().stream().map(PathVersion::revision).toList();
+  }
+
+  private void reportRevision(int slot, LegRole role, long revision) {
+    InstallListener listener = getContext().installListener();
+    table
+        .getRevalidations()
+        .runAfterChange(changeNumber, () -> listener.onIngressConfirmed(slot, role, revision));
   }
 
   private void updateSwitchover(IngressState state) {
@@ -454,6 +492,9 @@ final class IngressEntry extends RuleEntry {
   @Override
   void onSent(TableChange change) {
     super.onSent(change);
+    if (change.command() instanceof ModifyMeter) {
+      meteredRecord = IngressState.findUnreleased(records);
+    }
     isDeleting = change.entryDelta() < 0 && getSupersededRule() == null;
   }
 
