@@ -134,8 +134,14 @@ public final class MessageDecoder {
     boolean up =
         (port.getInt(32) & PORT_CONFIG_UNUSABLE) == 0 && (state & PORT_STATE_UNUSABLE) == 0;
     int speedMbps = (int) (port.getUnsignedInt(56) / 1000);
+    boolean hasFeatures = (port.getInt(40) | port.getInt(44) | port.getInt(48)) != 0;
     return new Port(
-        port.getInt(0), up, (state & PORT_STATE_LIVE) != 0, speedMbps, port.getLong(8) >>> 16);
+        port.getInt(0),
+        up,
+        (state & PORT_STATE_LIVE) != 0,
+        speedMbps,
+        port.getLong(8) >>> 16,
+        hasFeatures);
   }
 
   private static SwitchMessage readRemovedRule(ByteBuf body) {

@@ -135,8 +135,20 @@ public sealed interface SwitchMessage {
    * @param up whether it has a carrier, and is neither disabled nor blocked
    * @param live OFPPS_LIVE, which a switch without liveness monitoring never sets
    * @param speedMbps the current bit rate, or 0 if the switch states none
+   * @param hasFeatures whether it states a current, advertised or supported feature, such as a
+   *     medium
    */
-  record Port(int number, boolean up, boolean live, int speedMbps, long hardwareAddress) {
+  record Port(
+      int number,
+      boolean up,
+      boolean live,
+      int speedMbps,
+      long hardwareAddress,
+      boolean hasFeatures) {
+    public Port(int number, boolean up, boolean live, int speedMbps, long hardwareAddress) {
+      this(number, up, live, speedMbps, hardwareAddress, false);
+    }
+
     public Port(int number, boolean up) {
       this(number, up, false, 0, 0);
     }

@@ -81,7 +81,10 @@ final class PortTable {
     return new SwitchPort(port.number(), exists ? state : PortState.ABSENT, port.speedMbps());
   }
 
-  /** The tunnel and patch ports of Open vSwitch are up without a speed. */
+  /**
+   * The tunnel and patch ports of Open vSwitch are up without a speed or any feature. A device
+   * whose speed OpenFlow has no feature bit for, such as 25 Gbit/s, still states its medium.
+   */
   int[] findVirtualLinkPorts(Inventory inventory, int switchIndex, Dialect dialect) {
     return IntStream.of(inventory.getOutgoingLinks(switchIndex))
         .map(inventory::getSourcePort)
@@ -90,7 +93,8 @@ final class PortTable {
           return dialect == Dialect.OPEN_VSWITCH
               && port != null
               && port.up()
-              && port.speedMbps() == 0;
+              && port.speedMbps() == 0
+              && !port.hasFeatures();
         })
         .toArray();
   }

@@ -48,6 +48,7 @@ import org.projectfloodlight.openflow.protocol.OFPacketOut;
 import org.projectfloodlight.openflow.protocol.OFPortConfig;
 import org.projectfloodlight.openflow.protocol.OFPortDesc;
 import org.projectfloodlight.openflow.protocol.OFPortDescStatsRequest;
+import org.projectfloodlight.openflow.protocol.OFPortFeatures;
 import org.projectfloodlight.openflow.protocol.OFPortReason;
 import org.projectfloodlight.openflow.protocol.OFPortState;
 import org.projectfloodlight.openflow.protocol.OFPortStatsEntry;
@@ -401,7 +402,9 @@ class CodecTest {
             describePort(4).setState(Set.of(OFPortState.BLOCKED)).build(),
             describePort(5).setConfig(Set.of(OFPortConfig.NO_FWD)).build(),
             describePort(6).setConfig(Set.of(OFPortConfig.NO_RECV)).build(),
-            describePort(7).setConfig(Set.of(OFPortConfig.NO_PACKET_IN)).build());
+            describePort(7).setConfig(Set.of(OFPortConfig.NO_PACKET_IN)).build(),
+            describePort(8).setCurr(Set.of(OFPortFeatures.PF_COPPER)).build(),
+            describePort(9).setSupported(Set.of(OFPortFeatures.PF_FIBER)).build());
     assertEquals(
         new SwitchMessage.Ports(
             List.of(
@@ -411,7 +414,9 @@ class CodecTest {
                 new Port(4, false),
                 new Port(5, false),
                 new Port(6, false),
-                new Port(7, true)),
+                new Port(7, true),
+                new Port(8, true, false, 0, 0, true),
+                new Port(9, true, false, 0, 0, true)),
             false),
         decode(
             FACTORY
