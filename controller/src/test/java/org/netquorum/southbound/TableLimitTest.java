@@ -213,6 +213,36 @@ class TableLimitTest {
     }
   }
 
+  /** WRONG-702. The second owner does not know which table has refused. */
+  @ParameterizedTest
+  @ValueSource(ints = {92, 93})
+  void limitLastsWhileOnlyAPrivateTableIsFull(int table) {
+    target.refusal = command -> command instanceof AddRule add && add.rule().table() == table;
+    target.staticRefusal = target.refusal;
+    fixture.splitHopSelector = _ -> 0;
+    List<Integer> slots =
+        List.of(
+            fixture.reserve(null, 1, 1, 0, 2),
+            fixture.reserve(null, 1, 1, 0, 2, 3),
+            fixture.reserve(null, 1, 1, 0));
+    fixture.events.runFor(200);
+    assertEquals(Set.of("s0 REFUSED_RULE"), getConditions());
+    slots.forEach(slot -> fixture.deactivate(slot, Phase.RELEASED));
+    for (int step = 0; step < 600; step++) {
+      if (step == 300) {
+        fixture.assignOwner(0, 2);
+      }
+      fixture.events.runFor(100);
+      assertTrue(fixture.getLearnedLimit(0, TableKind.RULES) < NO_LIMIT, "at step " + step);
+    }
+
+    target.refusal = _ -> false;
+    target.staticRefusal = _ -> false;
+    fixture.events.runFor(5000);
+    assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES));
+    fixture.invariants.checkConverged();
+  }
+
   @Test
   void lostReportOfALimitIsRepeated() {
     limitTable(TableKind.RULES, 1);

@@ -104,6 +104,11 @@ public record Pipeline(Dialect dialect, int handoffTable) {
     return getFirstPrivateTable() + 2;
   }
 
+  /** Returns the tables that hold the rules of paths. */
+  public List<Integer> listPathTables() {
+    return List.of(0, getLabelTable(), getFirstPrivateTable());
+  }
+
   public boolean isOwnedTable(int table) {
     return table == 0 || (table >= getFirstPrivateTable() && table < handoffTable);
   }

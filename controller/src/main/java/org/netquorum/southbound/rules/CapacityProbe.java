@@ -5,7 +5,11 @@ import java.util.List;
 import java.util.function.IntConsumer;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.TableKind;
+import org.netquorum.southbound.openflow.FlowKey;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.MatchField;
+import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.rules.DesiredState.MeterRate;
 
@@ -17,6 +21,10 @@ final class CapacityProbe {
   // No path uses a label below 16.
   private static final int IN_LABEL = 15;
   private static final int OUT_LABEL = 14;
+
+  /** No packet has this metadata. A private table also sees the labels of customers' frames. */
+  private static final FlowMatch UNUSED_MATCH =
+      FlowMatch.ANY.withField(MatchField.ofMetadata(0x4e51L << 48, -1));
 
   private static final DesiredState METER_STATE =
       new DesiredState(null, new MeterRate(true, 1000), null);
@@ -58,11 +66,15 @@ final class CapacityProbe {
     }
   }
 
-  /** Starts the test. {@code listener} gets the number of entries that the switch accepted. */
+  /**
+   * Starts the test, whose rules go to {@code flowTable}. {@code listener} gets the number of
+   * entries that the switch accepted.
+   */
   CapacityProbe(
       OwnedSwitchState owned,
       Reconciler reconciler,
       TableKind kind,
+      int flowTable,
       int count,
       IntConsumer listener) {
     this.reconciler = reconciler;
@@ -71,10 +83,14 @@ final class CapacityProbe {
     Inventory inventory = table.getContext().inventory().get();
     int[] links = inventory.getOutgoingLinks(owned.getIndex());
     int port = links.length == 0 ? FlowRule.LOCAL_PORT : inventory.getSourcePort(links[0]);
+    FlowRule hopRule =
+        TransitRules.createHopRule(table.getPipeline(), port, IN_LABEL, 0, OUT_LABEL, port);
     for (int index = 0; entries.size() < count; index++) {
       FlowRule rule =
-          TransitRules.createHopRule(table.getPipeline(), port, IN_LABEL, 0, OUT_LABEL, port)
-              .withPriority(1 + index);
+          flowTable == 0
+              ? hopRule.withPriority(1 + index)
+              : Pipeline.createOwnRule(
+                  new FlowKey(flowTable, 1 + index, UNUSED_MATCH), 0, List.of());
       ProbeEntry entry = new ProbeEntry(table, rule);
       // An earlier probe may still hold the key.
       if (kind == TableKind.METERS || table.tryAddFixedEntry(rule.getKey(), entry)) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.model.TableKind;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.TimeSlicedExecutor;
+import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.SwitchMessage.ErrorReply;
 import org.netquorum.southbound.rules.CommandWriter.Batch;
 import org.netquorum.southbound.rules.CommandWriter.SentCommand;
@@ -439,6 +440,9 @@ public final class Reconciler {
     TableOccupancy table = getOccupancy(sent.change.getKind());
     table.onAnswered(sent);
     boolean isTableFull = sent.change.entryDelta() > 0 && error.isTableFull();
+    if (sent.change.command() instanceof AddRule add && !error.isInvalidValue()) {
+      table.getLimit().onRuleRefused(add.rule().table(), isTableFull);
+    }
     if (isTableFull) {
       table.getLimit().learn(table.getInstalledCount());
     }

@@ -2,6 +2,7 @@ package org.netquorum.southbound.rules;
 
 import static org.netquorum.model.TableKind.NO_LIMIT;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.SwitchCondition;
@@ -14,7 +15,8 @@ import org.netquorum.model.TableKind;
  *
  * <p>Paths avoid a switch that is full or refuses, so soon no command tests it any more. A {@link
  * CapacityProbe} therefore ends the condition once the switch accepts an entry, and the learned
- * limit once it accepts one more than that.
+ * limit once it accepts one more than that. A switch may limit each flow table separately, so the
+ * probe adds its rules to the table that refused, or else to each table of paths in turn.
  */
 final class TableLimit {
   private static final long SYNCHRONIZATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -37,6 +39,12 @@ final class TableLimit {
 
   /** Whether the state lacks the last change of {@code learned}. */
   private boolean isUnlogged;
+
+  /**
+   * The flow tables that must each accept a probe before the learned limit ends. Empty until a
+   * probe or a refusal, since the state does not name the table of a limit.
+   */
+  private List<Integer> untestedTables = List.of();
 
   private long nextSynchronizationNanos;
   private long probeEndNanos;
@@ -87,6 +95,13 @@ final class TableLimit {
     }
   }
 
+  /** While a limit is learned, only a full table replaces the table that probes test. */
+  void onRuleRefused(int table, boolean isTableFull) {
+    if (isTableFull || learned == NO_LIMIT) {
+      untestedTables = List.of(table);
+    }
+  }
+
   void onAccepted(int installedCount) {
     if (installedCount > learned) {
       learn(installedCount);
@@ -110,12 +125,17 @@ final class TableLimit {
     int probedLimit = learned;
     long distance = learned + 1L - reconciler.getOccupancy(kind).getInstalledCount();
     boolean reachesLimit = learned < declared && distance <= MAX_PROBE_COUNT;
+    if (untestedTables.isEmpty()) {
+      untestedTables =
+          kind == TableKind.RULES ? owned.getRules().getPipeline().listPathTables() : List.of(0);
+    }
     if (reachesLimit || owned.hasCondition(getCondition())) {
       probe =
           new CapacityProbe(
               owned,
               reconciler,
               kind,
+              untestedTables.getFirst(),
               reachesLimit ? (int) Math.max(1, distance) : 1,
               acceptedCount -> finishProbe(startNanos, probedLimit, acceptedCount));
     }
@@ -133,7 +153,8 @@ final class TableLimit {
       owned.clearCondition(getCondition());
     }
     if (learned > probedLimit) {
-      learn(NO_LIMIT);
+      untestedTables = untestedTables.subList(1, untestedTables.size());
+      learn(untestedTables.isEmpty() ? NO_LIMIT : probedLimit);
     }
   }
 
