@@ -288,6 +288,30 @@ class LinkProbeTest {
         .forEach(each -> assertEquals(List.of(), each.getTables().listAllRules()));
   }
 
+  /** WRONG-703. */
+  @Test
+  void discoveryFindsAllCablesUnderAPacketInLimit() {
+    addParallelCables(/* packetInLimit= */ 10);
+    DiscoveredLinks discovered = discoverLinks();
+    assertEquals(48, discovered.getLinksCount());
+    assertEquals(List.of(), discovered.getSkippedSwitchesList());
+  }
+
+  @Test
+  void discoveryNamesTheSwitchesAtWhichFramesStillArrive() {
+    addParallelCables(/* packetInLimit= */ 2);
+    assertEquals(List.of("s0", "s1"), discoverLinks().getSkippedSwitchesList());
+  }
+
+  private void addParallelCables(int packetInLimit) {
+    startVerifiedNetwork();
+    for (int port = 10; port < 58; port++) {
+      dataPlane.addCable(new PortId(0, port), new PortId(1, port));
+    }
+    deployment.getEvents().runFor(1000);
+    dataPlane.getSwitches().forEach(each -> each.setPacketInLimit(packetInLimit));
+  }
+
   @Test
   void discoveryListsOnlyCablesThatWorkBothWaysAndNamesUnreachableSwitches() {
     startVerifiedNetwork();

@@ -64,6 +64,9 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   private boolean paused;
   private boolean busy;
   private Predicate<FlowRule> isRefusedAsFull = _ -> false;
+  private int packetInLimit = Integer.MAX_VALUE;
+  private int packetInCount;
+  private long packetInPeriod;
   private boolean hasRefusedAsFull;
   private long watchedRoundEndMicros = Long.MAX_VALUE;
 
@@ -191,10 +194,23 @@ public final class SimulatedSwitch implements SwitchTables.Device {
 
   @Override
   public void sendAsyncMessage(int type, int reason, SwitchMessage message) {
+    if (message instanceof SwitchMessage.PacketIn) {
+      long period = deployment.getNanos() / 250_000_000;
+      packetInCount = period == packetInPeriod ? packetInCount + 1 : 1;
+      packetInPeriod = period;
+      if (packetInCount > packetInLimit) {
+        return;
+      }
+    }
     connections.values().stream()
         .filter(connection ->
             connection.asyncMasks.allowsMessage(type, reason, connection.role == Role.SLAVE))
         .forEach(connection -> connection.sendReply(0, message));
+  }
+
+  /** The switch discards the packet-ins beyond {@code limit} in each period of 250 ms. */
+  void setPacketInLimit(int limit) {
+    packetInLimit = limit;
   }
 
   /** Delivers the reset of a process that has ended, behind the messages that it had sent. */
@@ -365,7 +381,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         case ControllerMessage.Request request -> answerRequest(frame.xid(), request);
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
-        case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.EchoReply _, ControllerMessage.SetControllerId _ -> {}
         case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
             when role == Role.SLAVE ->
             sendReply(frame.xid(), IS_SLAVE);

@@ -290,6 +290,7 @@ public final class FakeSwitch implements SwitchTables.Device {
     final FakeController controller;
     Role role = Role.EQUAL;
     boolean mutedAsSlave;
+    int controllerId;
     int echoCount;
     int writeCount;
     private final long epochAtConnect = fixture.getVisibleEpoch(index);
@@ -369,6 +370,7 @@ public final class FakeSwitch implements SwitchTables.Device {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
         case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.SetControllerId request -> controllerId = request.controllerId();
         case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
             when role == Role.SLAVE ->
             reply(xid, new ErrorReply(1, 10));

@@ -25,6 +25,9 @@ final class ControllerConnection extends ByteToMessageDecoder {
   private static final int ONF_EXPERIMENTER = 0x4f4e4600;
   private static final int ONF_ROLE_STATUS = 1911;
 
+  /** The experimenter id and subtype of a message that is accepted and ignored. */
+  private static final long NICIRA_SET_CONTROLLER_ID = 0x0000_2320_0000_0014L;
+
   final EmulatedSwitch device;
   final int controllerIndex;
 
@@ -306,7 +309,8 @@ final class ControllerConnection extends ByteToMessageDecoder {
           startMessage(OpenFlow.GET_CONFIG_REPLY, 12, xid).writeInt(0);
       case OpenFlow.HELLO, OpenFlow.ERROR, OpenFlow.ECHO_REPLY, OpenFlow.SET_CONFIG -> {}
       case OpenFlow.EXPERIMENTER ->
-          throw new ErrorCode.RejectedException(ErrorCode.BAD_EXPERIMENTER);
+          ErrorCode.BAD_EXPERIMENTER.require(
+              length == 24 && input.getLong(offset + 8) == NICIRA_SET_CONTROLLER_ID);
       default -> throw new ErrorCode.RejectedException(ErrorCode.BAD_MESSAGE_TYPE);
     }
   }

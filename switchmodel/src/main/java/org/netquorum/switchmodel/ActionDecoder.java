@@ -27,6 +27,9 @@ final class ActionDecoder {
   private static final int FIELD_HEADER_VLAN_TCI = 0x0802;
   private static final long SHORT_NICIRA_HEADER = 0xffff_0010_0000_2320L;
 
+  /** The subtype of {@code controller}. The model ignores its controller id. */
+  private static final int CONTROLLER_SUBTYPE = 20;
+
   /** The subtype of {@code resubmit}, and the port IN_PORT. */
   private static final int RESUBMIT_HEADER = 0x000e_fff8;
 
@@ -197,6 +200,10 @@ final class ActionDecoder {
       long value = input.getLong(offset + 16);
       ErrorCode.BAD_SET_ARGUMENT.require(value >>> 13 == 0);
       return new Action.LoadVlan((int) value);
+    }
+    if (input.getLong(offset) == SHORT_NICIRA_HEADER
+        && input.getUnsignedShort(offset + 8) == CONTROLLER_SUBTYPE) {
+      return new Action.Output(OpenFlow.PORT_CONTROLLER, input.getUnsignedShort(offset + 10));
     }
     ErrorCode.BAD_ACTION_EXPERIMENTER_TYPE.require(
         input.getLong(offset) == SHORT_NICIRA_HEADER

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.HandoffTable;
+import org.netquorum.southbound.openflow.ControllerIds;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.Dialect;
@@ -44,6 +45,7 @@ public final class SwitchChannel {
   private boolean supportsNestedPrefixes;
   private boolean needsCachePurges;
   private int tableCount;
+  private int controllerId = ControllerIds.DEFAULT_ID;
   private int lastXid;
   private boolean isCorked;
   private boolean isFlushDeferred;
@@ -106,6 +108,19 @@ public final class SwitchChannel {
     int xid = send(request);
     pendingRequests.add(new PendingRequest(xid, request, replyHandler));
     return xid;
+  }
+
+  public int getControllerId() {
+    return controllerId;
+  }
+
+  /** Buffers the subscription to the packet-ins of the rules of {@code clusterVersion}. */
+  public void updateControllerId(int clusterVersion) {
+    int selectedId = ControllerIds.selectId(dialect, clusterVersion);
+    if (selectedId != controllerId) {
+      controllerId = selectedId;
+      send(new ControllerMessage.SetControllerId(selectedId));
+    }
   }
 
   public Pipeline getPipeline() {

@@ -1,5 +1,7 @@
 package org.netquorum.southbound.discovery;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -87,8 +89,25 @@ final class DiscoveryParticipant {
         run.scans.removeIf(scan -> !assignedDpids.contains(scan.getTarget().getDpid()));
         runStep(run, this::prepareScan, sendReply);
       }
-      case SEND ->
-          runStep(run, SwitchScan::sendFrames, () -> scheduler.schedule(ARRIVAL_NANOS, sendReply));
+      case SEND -> {
+        ListMultimap<Long, Integer> deliveredPorts = ArrayListMultimap.create();
+        request
+            .getSwitchesList()
+            .forEach(sender -> deliveredPorts.putAll(sender.getDpid(), sender.getPortsList()));
+        Runnable reportArrivals =
+            () -> {
+              run.scans.stream()
+                  .map(SwitchScan::takeNewArrivals)
+                  .filter(Objects::nonNull)
+                  .forEach(reply::addSwitches);
+              sendReply.run();
+            };
+        runStep(
+            run,
+            (scan, onDone) ->
+                scan.sendFrames(deliveredPorts.get(scan.getTarget().getDpid()), onDone),
+            () -> scheduler.schedule(ARRIVAL_NANOS, reportArrivals));
+      }
       case COLLECT ->
           runStep(
               run,

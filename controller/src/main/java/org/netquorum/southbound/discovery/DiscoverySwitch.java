@@ -2,7 +2,6 @@ package org.netquorum.southbound.discovery;
 
 import java.util.function.Consumer;
 import org.netquorum.southbound.openflow.ControllerMessage;
-import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.SwitchMessage;
 
 /**
@@ -17,13 +16,15 @@ public interface DiscoverySwitch {
   /** Sends {@code request}, and passes each part of the reply to {@code replyHandler}. */
   void sendRequest(ControllerMessage request, Consumer<SwitchMessage> replyHandler);
 
-  /** Adds {@code rule}, and passes the frames that netquorum's rules send to {@code listener}. */
-  void open(FlowRule rule, Consumer<SwitchMessage.PacketIn> listener, Runnable onInstalled);
+  /** Adds the rule for frames to {@code address}, and passes all packet-ins to {@code listener}. */
+  void open(long address, Consumer<SwitchMessage.PacketIn> listener, Runnable onInstalled);
 
   /** Buffers the frame until the next request. */
   void sendFrame(int port, byte[] frame);
 
-  /** Returns whether the connection has kept its write access since {@link #open}. */
+  /**
+   * Returns whether the connection has kept its write access and controller id since {@link #open}.
+   */
   boolean isOpen();
 
   /** Undoes {@link #open}, if it was called. */

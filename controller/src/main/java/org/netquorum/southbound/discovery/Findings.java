@@ -24,8 +24,10 @@ import org.netquorum.southbound.discovery.wire.SwitchArrivals;
  *
  * @param unknownDpids the connected switches that have no owner
  * @param switches those that have completed the run
+ * @param incompleteDpids those of {@code switches} that may have discarded frames
  */
-public record Findings(LongSet unknownDpids, List<SwitchArrivals> switches) {
+public record Findings(
+    LongSet unknownDpids, List<SwitchArrivals> switches, LongSet incompleteDpids) {
   private record Port(long dpid, int number) {
     static final Comparator<Port> ORDER =
         Comparator.comparing(Port::dpid, Long::compareUnsigned)
@@ -55,6 +57,7 @@ public record Findings(LongSet unknownDpids, List<SwitchArrivals> switches) {
             arrivals.getSpeedsMbps(index));
       }
     }
+    scannedDpids.removeAll(incompleteDpids);
     List<Cable> cables =
         targetSpeedsMbps.keySet().stream()
             .filter(cable -> targetSpeedsMbps.containsKey(cable.reverse()))

@@ -1,7 +1,11 @@
 package org.netquorum.southbound.discovery;
 
+import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -10,7 +14,6 @@ import org.netquorum.southbound.discovery.wire.SwitchArrivals;
 import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.SwitchMessage;
 import org.netquorum.southbound.probe.ProbeFrame;
-import org.netquorum.southbound.probe.ProbeRules;
 
 /** The part of one switch in one run: it sends frames from its ports, and records the arrivals. */
 final class SwitchScan {
@@ -28,7 +31,11 @@ final class SwitchScan {
   private final Int2IntMap speedsMbpsByPort = new Int2IntAVLTreeMap();
 
   private final Set<Arrival> arrivals = new LinkedHashSet<>();
+  private int reportedCount;
   private int frameCount;
+
+  /** The ports whose frame has arrived at a switch. */
+  private final IntSet deliveredPorts = new IntOpenHashSet(0);
 
   SwitchScan(DiscoverySwitch target, long runId) {
     this.target = target;
@@ -52,17 +59,25 @@ final class SwitchScan {
             if (part.last() && speedsMbpsByPort.isEmpty()) {
               onDone.run();
             } else if (part.last()) {
-              target.open(ProbeRules.createDiscoveryRule(getAddress()), this::onFrame, onDone);
+              target.open(getAddress(), this::onFrame, onDone);
             }
           }
         });
   }
 
-  void sendFrames(Runnable onDone) {
+  /** Sends from the ports whose frame has not arrived, which excludes {@code newDeliveredPorts}. */
+  void sendFrames(Collection<Integer> newDeliveredPorts, Runnable onDone) {
+    deliveredPorts.addAll(newDeliveredPorts);
+    if (deliveredPorts.containsAll(speedsMbpsByPort.keySet())) {
+      onDone.run();
+      return;
+    }
     for (int copy = 0; copy < FRAME_COPY_COUNT; copy++) {
       for (int port : speedsMbpsByPort.keySet()) {
-        target.sendFrame(
-            port, ProbeFrame.create(getAddress(), runId, target.getDpid(), port, 0).encode());
+        if (!deliveredPorts.contains(port)) {
+          target.sendFrame(
+              port, ProbeFrame.create(getAddress(), runId, target.getDpid(), port, 0).encode());
+        }
       }
     }
     awaitBarrier(onDone);
@@ -94,8 +109,19 @@ final class SwitchScan {
     if (!speedsMbpsByPort.isEmpty() && !target.isOpen()) {
       return null;
     }
+    return encodeArrivals(0);
+  }
+
+  /** Returns the arrivals since the previous call, or null if there are none. */
+  @Nullable SwitchArrivals takeNewArrivals() {
+    int skippedCount = reportedCount;
+    reportedCount = arrivals.size();
+    return skippedCount == reportedCount ? null : encodeArrivals(skippedCount);
+  }
+
+  private SwitchArrivals encodeArrivals(int skippedCount) {
     SwitchArrivals.Builder result = SwitchArrivals.newBuilder().setDpid(target.getDpid());
-    for (Arrival arrival : arrivals) {
+    for (Arrival arrival : Iterables.skip(arrivals, skippedCount)) {
       result
           .addPorts(arrival.port())
           .addSpeedsMbps(speedsMbpsByPort.get(arrival.port()))

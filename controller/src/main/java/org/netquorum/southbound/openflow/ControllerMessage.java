@@ -35,6 +35,9 @@ public sealed interface ControllerMessage {
   /** Reads or changes the role of the connection. */
   record RoleRequest(Role role, long generation) implements ControllerMessage {}
 
+  /** Open vSwitch sends the connection only the packet-ins of actions with this id, at first 0. */
+  record SetControllerId(int controllerId) implements ControllerMessage {}
+
   /** Lists the rules of one page. */
   record ListRulePage(RulePage page) implements ControllerMessage {}
 

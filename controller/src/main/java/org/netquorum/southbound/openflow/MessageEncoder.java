@@ -55,6 +55,9 @@ public final class MessageEncoder {
   private static final int ALL_PORT_REASONS = 0b111;
   private static final int ALL_REMOVAL_REASONS = 0b1111;
 
+  /** The experimenter id and the subtype of NXT_SET_CONTROLLER_ID. */
+  private static final long NICIRA_SET_CONTROLLER_ID = 0x0000_2320_0000_0014L;
+
   /**
    * With a full mask, Open vSwitch compares every rule that has the cookie instead of looking up
    * the key, which makes the deletion of many rules with one cookie quadratic.
@@ -99,6 +102,10 @@ public final class MessageEncoder {
           case RoleRequest request -> {
             output.writeInt(request.role().ordinal()).writeInt(0).writeLong(request.generation());
             yield ROLE_REQUEST;
+          }
+          case ControllerMessage.SetControllerId(int controllerId) -> {
+            output.writeLong(NICIRA_SET_CONTROLLER_ID).writeZero(6).writeShort(controllerId);
+            yield WireFormat.EXPERIMENTER;
           }
           case EchoReply reply -> {
             output.writeBytes(reply.data());

@@ -81,6 +81,14 @@ final class NiciraActions {
             + HexFormat.of().toHexDigits((long) (WireFormat.VLAN_PRESENT | vlan)));
   }
 
+  /** Creates {@code controller(max_len=N,id=N)}, whose packet-ins have the reason ACTION. */
+  static Action createControllerOutput(int controllerId, int maxLengthBytes) {
+    return parseAction(
+        "ffff0010000023200014"
+            + HexFormat.of().toHexDigits(maxLengthBytes << 16 | controllerId)
+            + "0100");
+  }
+
   /** Returns the constant that equals {@code action}, if any, so that listed rules share it. */
   static Action intern(Action action) {
     return CONSTANTS.getOrDefault(action, action);

@@ -5,6 +5,7 @@ import java.util.List;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.openflow.Action;
+import org.netquorum.southbound.openflow.ControllerIds;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -20,8 +21,6 @@ import org.netquorum.southbound.openflow.Pipeline;
  */
 public final class ProbeRules {
   private static final FlowMatch PROBE_MATCH = FlowMatch.ANY.withEthType(ProbeFrame.ETHERTYPE);
-  private static final Action OUTPUT_TO_CONTROLLER =
-      new Action.Output(Action.Output.CONTROLLER, ProbeFrame.MIN_FRAME_BYTES);
 
   private ProbeRules() {}
 
@@ -35,6 +34,8 @@ public final class ProbeRules {
         clusterVersion >= VersionRange.SECOND_VERSION
             ? ProbeFrame.MULTICAST_BIT | ProbeFrame.RETURN_BIT
             : 0;
+    Action outputToController =
+        createControllerOutput(ControllerIds.selectId(pipeline.dialect(), clusterVersion));
     Instruction goToReturnRule = new Instruction.GotoTable(pipeline.getFirstPrivateTable());
     PortStamp unlinked =
         new PortStamp(inventory.getSwitch(switchIndex).dpid(), PortStamp.UNLINKED_PORT);
@@ -47,7 +48,7 @@ public final class ProbeRules {
                   Pipeline.PROBE_PRIORITY + 1,
                   PROBE_MATCH.withInPort(inventory.getSourcePort(link))),
               new Instruction.ApplyActions(
-                  OUTPUT_TO_CONTROLLER, createStampAction(PortStamp.ofSource(inventory, link))),
+                  outputToController, createStampAction(PortStamp.ofSource(inventory, link))),
               goToReturnRule));
     }
     rules.add(
@@ -73,13 +74,17 @@ public final class ProbeRules {
   }
 
   /** Creates the temporary rule that sends the frames of one discovery to the controller. */
-  public static FlowRule createDiscoveryRule(long destinationAddress) {
+  public static FlowRule createDiscoveryRule(long destinationAddress, int controllerId) {
     return createRule(
         new FlowKey(
             0,
             Pipeline.PROBE_PRIORITY + 2,
             PROBE_MATCH.withField(MatchField.ofEthernetDestination(destinationAddress, -1))),
-        new Instruction.ApplyActions(OUTPUT_TO_CONTROLLER));
+        new Instruction.ApplyActions(createControllerOutput(controllerId)));
+  }
+
+  private static Action createControllerOutput(int controllerId) {
+    return ControllerIds.createOutput(controllerId, ProbeFrame.MIN_FRAME_BYTES);
   }
 
   private static Action createStampAction(PortStamp stamp) {

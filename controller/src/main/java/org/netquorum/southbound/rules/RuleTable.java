@@ -46,6 +46,7 @@ public final class RuleTable {
   private record Attachment(
       Reconciler reconciler,
       SwitchConnectionId connectionId,
+      SwitchChannel channel,
       Pipeline pipeline,
       PurgeEntry cache,
       HostIsolation isolation,
@@ -286,6 +287,7 @@ public final class RuleTable {
                 listedRules,
                 unusedLinks,
                 getIsolation().getClusterVersion()));
+    getAttachment().channel().updateControllerId(getIsolation().getClusterVersion());
     getIsolation().addStaticRules(rules);
     PurgeEntry purge = getPurgeEntry();
     if (purge.setEnabled(
@@ -376,6 +378,7 @@ public final class RuleTable {
         new Attachment(
             reconciler,
             connectionId,
+            channel,
             pipeline,
             cache,
             new HostIsolation(this, switchIndex),

@@ -3,6 +3,7 @@ package org.netquorum.southbound.session;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.discovery.DiscoverySwitch;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -10,6 +11,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.Request;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Role;
 import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.probe.ProbeRules;
 
 /**
  * A session's part in a discovery. An owner adds the rule to its expected rules. A switch that the
@@ -30,6 +32,7 @@ final class DiscoveryConnection implements DiscoverySwitch {
   /** Null unless this is open. */
   private @Nullable FlowRule openRule;
 
+  private int controllerId;
   private boolean isRefused;
 
   DiscoveryConnection(SwitchSession session, long dpid, int switchIndex) {
@@ -56,10 +59,16 @@ final class DiscoveryConnection implements DiscoverySwitch {
   }
 
   @Override
-  public void open(FlowRule rule, Consumer<SwitchMessage.PacketIn> listener, Runnable onInstalled) {
+  public void open(long address, Consumer<SwitchMessage.PacketIn> listener, Runnable onInstalled) {
     if (!hasSameRole()) {
       return;
     }
+    if (master == null) {
+      // No owner of an earlier release reads this rule.
+      channel.updateControllerId(VersionRange.SECOND_VERSION);
+    }
+    controllerId = channel.getControllerId();
+    FlowRule rule = ProbeRules.createDiscoveryRule(address, controllerId);
     openRule = rule;
     session.setDiscoveryListener(message -> {
       if (message instanceof SwitchMessage.PacketIn packet) {
@@ -104,7 +113,10 @@ final class DiscoveryConnection implements DiscoverySwitch {
 
   @Override
   public boolean isOpen() {
-    return openRule != null && !isRefused && hasSameRole();
+    return openRule != null
+        && !isRefused
+        && hasSameRole()
+        && controllerId == channel.getControllerId();
   }
 
   @SuppressWarnings("ReferenceEquality")

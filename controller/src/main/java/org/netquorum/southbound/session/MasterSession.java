@@ -301,6 +301,8 @@ final class MasterSession {
 
   private void requestRole() {
     enterState(State.REQUESTING_ROLE);
+    // A master gets packet-ins, and probes its links, before it has listed the rules.
+    channel.updateControllerId(context.rules().isolation().getClusterVersion());
     roleXid = channel.sendRequest(new ControllerMessage.RoleRequest(Role.MASTER, owned.getEpoch()));
   }
 
