@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -180,6 +181,73 @@ class HistoryBreakTest extends ThreeRouteFixture {
     assertEquals(List.of(), losses);
   }
 
+  @Test
+  void restorePromisesBandwidthOnWhichAnUnconnectedSourceStillSends() throws IOException {
+    Reservation grown = reserve(createRequest("grown", 10, 2000));
+    saveState();
+    call(
+        ReservationServiceGrpc.getResizeMethod(),
+        ResizeRequest.newBuilder().setId("grown").setBandwidthMbps(900).build());
+    getSwitch("a").setControllers(List.of());
+    returnToSavedState(BreakKind.RESTORE);
+
+    var added =
+        deployment
+            .startCall(
+                1,
+                ReservationServiceGrpc.getReserveMethod(),
+                createRequest("added", 900, 1000).toBuilder().setSource("x").build())
+            .awaitCompletion();
+    expectFailure(
+        "WRONG-750",
+        "1800 Mbit/s",
+        () -> assertFalse(added.getReason() == Reason.REASON_UNSPECIFIED && isDelivered(grown), "1800 Mbit/s on 1000"));
+  }
+
+  @Test
+  void restoreCutsAMovedPathUntilItsSourceConnects() throws IOException {
+    Reservation moved = reserve(createRequest("moved", 10, 100_000));
+    saveState();
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(5_000);
+    assertTrue(isDelivered(moved));
+    getSwitch("a").setControllers(List.of());
+    returnToSavedState(BreakKind.RESTORE);
+    expectFailure("OUTAGE-751", "is cut", () -> assertTrue(isDelivered(moved), "the path is cut"));
+  }
+
+  @Test
+  void restoreKeepsTheLostReservationsOfSwitchesThatTheBackupLacks() throws IOException {
+    saveState();
+    Reservation lost = reserve(createRequest("lost", 10, 100_000));
+    restoredState =
+        InitialState.restoreBackup(
+            new Backup(
+                VersionRange.SECOND_VERSION,
+                1,
+                0,
+                MeterIds.DEFAULT_FIRST_ID,
+                MeterIds.DEFAULT_FIRST_ID,
+                new ReservationStateMachine(1).captureSnapshot()),
+            MeterIds.DEFAULT_FIRST_ID);
+    returnToSavedState(BreakKind.RESTORE);
+    expectFailure("MINOR-758", "delivers", () -> assertFalse(isDelivered(lost), "it delivers"));
+  }
+
+  @Test
+  void raisedFirstMeterIdFreesNoMeterInUse() throws IOException {
+    reserve(createRequest("kept", 10, 100_000));
+    saveState(/* firstMeterId= */ 1000);
+    returnToSavedState(BreakKind.RESTORE);
+    int meterId = getSwitch("a").getTables().listMeters().getFirst().meterId();
+    expectFailure("MINOR-759", "meter 101", () -> assertTrue(meterId >= 1000, "meter " + meterId));
+  }
+
+  private boolean isDelivered(Reservation reservation) {
+    DataPlane dataPlane = deployment.getDataPlane();
+    return dataPlane.isDelivered(reservation, dataPlane.tracePacket(reservation));
+  }
+
   private void assertPowerLossChangesNothing() {
     List<Reservation> before = listReservations();
     deployment.getHosts().forEach(ControllerHost::cutPower);
@@ -191,8 +259,12 @@ class HistoryBreakTest extends ThreeRouteFixture {
     deployment.getHosts().forEach(host -> host.setRecoveryTime(time));
   }
 
-  /** The backup has the cluster version 4, as those of release 0.4.0 do. */
   private void saveState() throws IOException {
+    saveState(MeterIds.DEFAULT_FIRST_ID);
+  }
+
+  /** The backup has the cluster version 4, as those of release 0.4.0 do. */
+  private void saveState(int firstMeterId) throws IOException {
     deployment.getEvents().runFor(1_000);
     imageRestorers = deployment.getHosts().stream().map(ControllerHost::captureImage).toList();
     ControllerAssembly leader = deployment.findLeader().orElseThrow().getAssembly();
@@ -214,7 +286,7 @@ class HistoryBreakTest extends ThreeRouteFixture {
                   header.writeDelimitedTo(output);
                   input.transferTo(output);
                 }),
-            MeterIds.DEFAULT_FIRST_ID);
+            firstMeterId);
   }
 
   private void returnToSavedState(BreakKind kind) {
