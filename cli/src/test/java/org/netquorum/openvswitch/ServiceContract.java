@@ -65,7 +65,13 @@ abstract class ServiceContract extends DatapathContract {
         TO_H2.toBuilder().setEgressPort(H3_PORT).setEgressVlan(8).build());
     assertCarried("h4", createFrame(VLAN_7), "h3", createFrame(VLAN_9));
     assertCarried("h1", createFrame(), "h3", createFrame(VLAN_8));
-    assertCarried("h1", createFrame("8100a000"), "h3", createFrame("8100a008"));
+    // The other direction removes the whole tag, with its priority.
+    try (FrameStream stream =
+        testbed.startStream(
+            "h1", createFrame("8100a000"), createFrame("8100a008"), CONFORMING_FRAMES_PER_SECOND)) {
+      waitUntilSent(stream, 10);
+      stopAndAssertDelivered("h3", stream);
+    }
   }
 
   @Test

@@ -201,7 +201,10 @@ class HistoryBreakTest extends ThreeRouteFixture {
     expectFailure(
         "WRONG-750",
         "1800 Mbit/s",
-        () -> assertFalse(added.getReason() == Reason.REASON_UNSPECIFIED && isDelivered(grown), "1800 Mbit/s on 1000"));
+        () ->
+            assertFalse(
+                added.getReason() == Reason.REASON_UNSPECIFIED && isDelivered(grown),
+                "1800 Mbit/s on 1000"));
   }
 
   @Test
