@@ -61,7 +61,7 @@ public final class HealthMonitor implements PeerHealth {
     /** Of the first probe since the last echo, which has waited longest; 0 if there is none. */
     long unechoedSentNanos;
 
-    long unechoedReceivedNanos;
+    long unechoedReceivedMonotonicNanos;
     boolean isEchoRequested;
     int slowTickCount;
   }
@@ -140,7 +140,7 @@ public final class HealthMonitor implements PeerHealth {
     peer.isEchoRequested |= probe.getRequestsEcho();
     if (peer.unechoedSentNanos == 0) {
       peer.unechoedSentNanos = probe.getSentNanos();
-      peer.unechoedReceivedNanos = peer.receivedNanos;
+      peer.unechoedReceivedMonotonicNanos = scheduler.getMonotonicNanos();
     }
     long roundTripNanos = peer.receivedNanos - probe.getEchoedNanos() - probe.getEchoDelayNanos();
     if (probe.getEchoedNanos() != 0 && roundTripNanos > 0) {
@@ -306,8 +306,9 @@ public final class HealthMonitor implements PeerHealth {
             .putAllExcessMillisById(slowMillisById)
             .setSenderExcessMillis(announcedMillis);
     // The clocks' rates differ, so a long delay of the echo would falsify the shortest round trip.
-    long echoDelayNanos = nowNanos - peer.unechoedReceivedNanos;
-    if (echoDelayNanos < PeerDelay.WINDOW_NANOS) {
+    // The receiver subtracts the delay, which must therefore be a lower bound.
+    long echoDelayNanos = scheduler.getMonotonicNanos() - peer.unechoedReceivedMonotonicNanos;
+    if (peer.unechoedSentNanos != 0 && echoDelayNanos < PeerDelay.WINDOW_NANOS) {
       probe.setEchoedNanos(peer.unechoedSentNanos).setEchoDelayNanos(echoDelayNanos);
     }
     peer.unechoedSentNanos = 0;

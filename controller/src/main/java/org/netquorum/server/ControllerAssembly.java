@@ -405,7 +405,12 @@ public final class ControllerAssembly {
             reservationState,
             new OwnerFeed(stateThread, log, ownershipState, reservationState, positionOffset),
             ruleMoves),
-        new ViewGrpcService(view, readiness::hasCaughtUp, backgroundPool, stateThread::getNanos),
+        new ViewGrpcService(
+            view,
+            readiness::hasCaughtUp,
+            backgroundPool,
+            stateThread::getNanos,
+            stateThread::getMonotonicNanos),
         new QuorumGrpcService(stateThread, policy),
         tokens.service(),
         new TenantGrpcService(stateThread, reservations, tokens::hasTokenOfTenant),

@@ -22,12 +22,11 @@ record TokenEventRecorder(ReservationStateMachine reservations)
   @Override
   public void onCommandApplied(TokenCommand command, TokenTable before, TokenTable after) {
     ReplicaState state = reservations.getState();
-    // The proposer's clock must not order this event before earlier decisions.
     long timeMillis = command.getTimeMillis();
     state
         .getEvents()
         .startChange(
-            timeMillis == 0 ? 0 : Math.max(timeMillis, state.getTimeMillis()),
+            timeMillis == 0 ? 0 : state.computeNextTimeMillis(timeMillis),
             state.getLastSequence(),
             command.getCallerTokenId() == 0 ? DecisionCause.MAINTENANCE : DecisionCause.REQUEST,
             EventHistory.NO_LINK,

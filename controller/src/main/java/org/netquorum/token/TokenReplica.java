@@ -179,13 +179,13 @@ public final class TokenReplica implements TokenSource {
   List<Integer> listUnconfirmedLeaseHolders(TokenVersion version) {
     lastMemberNanos
         .values()
-        .removeIf(nanos -> scheduler.getNanos() - nanos >= TokenLease.EXPIRY_NANOS);
+        .removeIf(nanos -> scheduler.getMonotonicNanos() - nanos >= TokenLease.EXPIRY_NANOS);
     recordMembers();
     return lastMemberNanos.keySet().stream().filter(id -> !hasConfirmed(id, version)).toList();
   }
 
   private void recordMembers() {
-    log.getMemberIds().forEach(id -> lastMemberNanos.put(id, scheduler.getNanos()));
+    log.getMemberIds().forEach(id -> lastMemberNanos.put(id, scheduler.getMonotonicNanos()));
   }
 
   private boolean hasConfirmed(int id, TokenVersion version) {

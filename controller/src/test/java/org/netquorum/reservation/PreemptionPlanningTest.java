@@ -613,4 +613,22 @@ class PreemptionPlanningTest {
         .sorted()
         .toList();
   }
+
+  @Test
+  void secondRetirementOfAStandbyPathRaisesNoRevision() {
+    startCluster("a b 100 10", "a c 100 20", "c b 100 20");
+    reserveProtected("gold", 50);
+    cluster.replicas.forEach(replica -> replica.withholdsProposals = true);
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(300);
+    ScriptedCluster.SentProposal retirement = cluster.withheldProposals.getFirst();
+    cluster.commit(retirement);
+    cluster.advanceMillis(100);
+    assertNull(getRecord("gold").getStandbyPath());
+    long revision = getRecord("gold").revision();
+
+    cluster.commit(retirement);
+    cluster.advanceMillis(100);
+    assertEquals(revision, getRecord("gold").revision());
+  }
 }

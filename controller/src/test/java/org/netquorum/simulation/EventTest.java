@@ -11,15 +11,18 @@ import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.Event;
 import org.netquorum.api.EventPage;
 import org.netquorum.api.EventServiceGrpc;
+import org.netquorum.api.Exclusions;
 import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ListEventsRequest;
+import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Tenant;
 import org.netquorum.api.TenantServiceGrpc;
@@ -274,5 +277,43 @@ class EventTest extends ThreeRouteFixture {
   private static Set<String> listNames(Enum<?>[] values, String... furtherNames) {
     return Stream.concat(Stream.of(values).map(Enum::name), Stream.of(furtherNames))
         .collect(Collectors.toSet());
+  }
+
+  private static ReserveRequest createProtectedRequest(String id) {
+    return createRequest(id, 1, 10_000).toBuilder().setProtection(Protection.STANDBY).build();
+  }
+
+  @Test
+  void failureCountsNoChangeOfAStandbyPath() {
+    startCluster();
+    reserve(createProtectedRequest("protected"));
+    reserve(
+        createRequest("hit", 1, 10_000).toBuilder()
+            .setExclude(Exclusions.newBuilder().addSwitches("x"))
+            .build());
+    setLinkCut(FIRST_LINK_OF_Y, true, 3000);
+
+    assertEquals(Event.Kind.STANDBY_CHANGED, readHistory("protected").getLast().getKind());
+    assertEquals(
+        List.of(1),
+        listEvents(ListEventsRequest.newBuilder().setKind(Event.Kind.LINK_FAILED)).stream()
+            .map(Event::getMovedCount)
+            .toList());
+  }
+
+  @Test
+  void removalOfAStandbyPathsSwitchIsNoLinkFailure() {
+    startCluster();
+    reserve(createProtectedRequest("r"));
+    call(
+        InventoryServiceGrpc.getRemoveSwitchMethod(),
+        RemoveSwitchRequest.newBuilder().setId("y").build());
+    deployment.getEvents().runFor(3000);
+
+    Event change = readHistory("r").getLast();
+    assertEquals("STANDBY_CHANGED r INVENTORY_CHANGE a-y axb>axb", describeEvent(change));
+    assertEquals("anonymous", change.getActor());
+    assertEquals(
+        List.of(), listEvents(ListEventsRequest.newBuilder().setKind(Event.Kind.LINK_FAILED)));
   }
 }

@@ -187,4 +187,20 @@ class SlowHostTest {
         .filter(id -> !status.getControllers(id - 1).getDegradedReason().isEmpty())
         .toList();
   }
+
+  @Test
+  void smallClockStepsDegradeNobody() {
+    // After the restart, the shortest round trips exceed one step.
+    ALL_IDS.forEach(id -> deployment.getNetwork().setExtraDelayMillis(id, 40));
+    ALL_IDS.forEach(id -> deployment.getHost(id).killProcess());
+    ALL_IDS.forEach(id -> deployment.getHost(id).startProcess());
+    deployment.getEvents().runFor(10_000);
+    int steppedId = getLeaderId() % MEMBER_COUNT + 1;
+    for (int step = 0; step < 20; step++) {
+      deployment.getHost(steppedId).getProcess().stepClock(70 * EventQueue.MILLISECOND);
+      deployment.getEvents().runFor(310);
+    }
+    deployment.getEvents().runFor(3_000);
+    assertEquals(List.of(), listDegradedIds());
+  }
 }

@@ -93,4 +93,19 @@ class UsageTest extends ThreeRouteFixture {
     deployment.setGrant(new Grant("red", DemandOptions.DEFAULT_PRIORITY));
     assertCallRefused(Reason.NOT_FOUND, "\"r\"", method, REQUEST);
   }
+
+  @Test
+  void clockStepAtTheOwnerDoesNotHideTheAge() {
+    startCluster();
+    reserve(createRequest("r", 30, 9000));
+    for (int controllerId : MEMBER_IDS) {
+      var read = startRead(controllerId, REQUEST);
+      deployment.getEvents().runFor(100);
+      MEMBER_IDS.stream()
+          .filter(id -> id != controllerId)
+          .forEach(id -> deployment.getHost(id).getProcess().stepClock(100_000_000));
+      assertTrue(read.awaitResponse().getAgeMs() > 0);
+      deployment.getEvents().runFor(1000);
+    }
+  }
 }

@@ -27,6 +27,11 @@ final class PausableScheduler implements Scheduler {
   }
 
   @Override
+  public long getMonotonicNanos() {
+    return events.getNanos();
+  }
+
+  @Override
   public void execute(Runnable task) {
     schedule(0, task);
   }

@@ -177,7 +177,11 @@ class TopologyWatchTest {
     cluster.network.runMillis(500);
     endpoint =
         new ViewGrpcService(
-            cluster.getView(2), () -> true, tasks::add, () -> cluster.network.getTrueNanos());
+            cluster.getView(2),
+            () -> true,
+            tasks::add,
+            cluster.network::getTrueNanos,
+            cluster.network::getTrueNanos);
   }
 
   private RecordingStream openWatch(ViewRequest.Builder request) {

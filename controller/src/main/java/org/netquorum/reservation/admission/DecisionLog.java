@@ -85,7 +85,7 @@ final class DecisionLog {
   BlockWriter getWriter() {
     if (!hasOpenBlock) {
       hasOpenBlock = true;
-      writer.startBlock(nextSequence, Math.max(state.getTimeMillis(), clock.millis()));
+      writer.startBlock(nextSequence, state.computeNextTimeMillis(clock.millis()));
       requestAppend.run();
     }
     return writer;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.reservation.state.InventoryRefusal;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -20,6 +21,7 @@ final class InventoryChunkRules {
   private final InventoryRetryQueue retries;
   private final ConnectionFences<Long> idFences;
   private final RemovalHolds removalHolds;
+  private final RestorationContexts contexts;
   private final DetourRules detourRules;
 
   /** Each inventory write is an object of its own, whose key and fence are its sequence number. */
@@ -30,7 +32,9 @@ final class InventoryChunkRules {
       InventoryRetryQueue retries,
       ConnectionFences<Long> idFences,
       RemovalHolds removalHolds,
+      RestorationContexts contexts,
       DetourRules detourRules) {
+    this.contexts = contexts;
     this.detourRules = detourRules;
     this.log = log;
     this.retries = retries;
@@ -99,8 +103,12 @@ final class InventoryChunkRules {
       long sequence = log.getWriter().getSequence();
       writeFences.recordWrite(sequence, /* previousPosition= */ 0, sequence, order);
     }
+    Inventory base = state.getInventory();
     log.getWriter().addInventoryChunk(pending.origin.id(), chunk, isAccepted);
     log.endDecision(DecisionCause.INVENTORY_CHANGE, pending);
+    if (isAccepted && pending.proposal.hasDetourPlan()) {
+      contexts.recordChange(pending, base, state.getInventory());
+    }
     detourRules.writeMoves(pending, moves);
     if (isAccepted) {
       fencesByIdKey.forEach((idKey, previous) ->

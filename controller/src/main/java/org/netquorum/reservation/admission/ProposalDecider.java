@@ -49,8 +49,10 @@ final class ProposalDecider {
             unconfirmedResizes,
             new RequestMemoryRules(log, scheduler, tokenCount),
             routing.switchStates());
+    RestorationContexts contexts = new RestorationContexts();
     restorationRules =
-        new RestorationRules(log, searches, preemptor, routing.pathSearch(), removalHolds);
+        new RestorationRules(
+            log, searches, preemptor, routing.pathSearch(), removalHolds, contexts);
     gateDecider = new GateDecider(log, routing.pathSearch(), routing.switchStates());
     chunkRules =
         new InventoryChunkRules(
@@ -58,6 +60,7 @@ final class ProposalDecider {
             new InventoryRetryQueue(scheduler),
             idFences,
             removalHolds,
+            contexts,
             new DetourRules(log, routing.pathSearch(), removalHolds));
   }
 

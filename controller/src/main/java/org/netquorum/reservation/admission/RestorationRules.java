@@ -8,7 +8,6 @@ import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
-import org.netquorum.reservation.state.DecisionContext;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
@@ -27,13 +26,16 @@ final class RestorationRules {
   private final Preemptor preemptor;
   private final PathSearch pathSearch;
   private final RemovalHolds removalHolds;
+  private final RestorationContexts contexts;
 
   RestorationRules(
       DecisionLog log,
       PathSearchQueue searches,
       Preemptor preemptor,
       PathSearch pathSearch,
-      RemovalHolds removalHolds) {
+      RemovalHolds removalHolds,
+      RestorationContexts contexts) {
+    this.contexts = contexts;
     this.removalHolds = removalHolds;
     this.log = log;
     this.searches = searches;
@@ -82,6 +84,7 @@ final class RestorationRules {
         || !record.hasSamePathSince(change.getExpectedRevision())
         || record.phase() == Phase.RELEASED
         || (change.hasExpectedFirstLink() && change.getExpectedFirstLink() != record.getFirstLink())
+        || repeatsRetirement(change, record)
         || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
     } else if (preemptor.isInvolved(record.id())) {
@@ -148,10 +151,17 @@ final class RestorationRules {
     log.getWriter()
         .addRestorationResult(
             pending.origin.id(), change.getSlot(), change.getExpectedRevision(), outcome);
-    log.endDecision(
-        pending.createContext(
-            DecisionCause.values()[change.getCause()],
-            change.hasCauseLink() ? change.getCauseLink() : DecisionContext.NO_LINK));
+    log.endDecision(contexts.createContext(pending, change, state.getInventory()));
+  }
+
+  /** Returns whether another decision has retired the standby path that {@code change} gives up. */
+  private static boolean repeatsRetirement(Restore.Change change, ReservationRecord record) {
+    PathVersion path = record.getCurrentPath();
+    // Only the change of a record with a standby path has an expected first link.
+    return change.hasExpectedFirstLink()
+        && path != null
+        && record.getStandbyPath() == null
+        && change.getCandidatesList().contains(Routes.createRoute(path.links()));
   }
 
   /** Only its origin can tell whether another route is an improvement too. */

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.event;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.netquorum.reservation.wire.StoredEvents;
 
@@ -72,12 +74,43 @@ public final class EventCapture implements AutoCloseable {
    */
   public void visitEvents(
       EventFilter filter, boolean isNewestFirst, long firstNumber, Predicate<EventReader> visitor) {
+    // Only a query that meets an event before its interval pays for this scan.
+    Supplier<Long> sinceNumber = Suppliers.memoize(() -> findSinceNumber(filter));
+    mergeRings(
+        filter,
+        event -> filter.acceptsTime(event, sinceNumber),
+        isNewestFirst,
+        firstNumber,
+        visitor);
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no event has the first time of {@code filter}. */
+  private long findSinceNumber(EventFilter filter) {
+    long[] number = {Long.MAX_VALUE};
+    mergeRings(
+        filter,
+        filter::hasSinceTime,
+        /* isNewestFirst= */ false,
+        /* firstNumber= */ 0,
+        event -> {
+          number[0] = event.getNumber();
+          return false;
+        });
+    return number[0];
+  }
+
+  private void mergeRings(
+      EventFilter filter,
+      Predicate<EventReader> timeTest,
+      boolean isNewestFirst,
+      long firstNumber,
+      Predicate<EventReader> visitor) {
     Comparator<EventCursor> oldestFirst =
         Comparator.comparingLong(cursor -> cursor.event.getNumber());
     var cursors = new PriorityQueue<>(isNewestFirst ? oldestFirst.reversed() : oldestFirst);
     try {
       listRings(filter)
-          .map(ring -> new EventCursor(ring.pages(), filter, isNewestFirst, firstNumber))
+          .map(ring -> new EventCursor(ring.pages(), filter, timeTest, isNewestFirst, firstNumber))
           .filter(EventCursor::findNextEvent)
           .forEach(cursors::add);
       while (!cursors.isEmpty() && visitor.test(cursors.element().event)) {

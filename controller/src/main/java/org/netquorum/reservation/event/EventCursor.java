@@ -3,12 +3,14 @@ package org.netquorum.reservation.event;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Iterates over the captured events of one ring that pass a filter. */
 final class EventCursor {
   final EventReader event = new EventReader();
 
   private final EventFilter filter;
+  private final Predicate<EventReader> timeTest;
   private final boolean isNewestFirst;
   private final long firstNumber;
   private final Iterator<CapturedPage> pages;
@@ -21,8 +23,13 @@ final class EventCursor {
 
   /** Skips the events that precede {@code firstNumber} in the order of the iteration. */
   EventCursor(
-      List<CapturedPage> allPages, EventFilter filter, boolean isNewestFirst, long firstNumber) {
+      List<CapturedPage> allPages,
+      EventFilter filter,
+      Predicate<EventReader> timeTest,
+      boolean isNewestFirst,
+      long firstNumber) {
     this.filter = filter;
+    this.timeTest = timeTest;
     this.isNewestFirst = isNewestFirst;
     this.firstNumber = firstNumber;
     int startedCount = (int) allPages.stream().filter(this::startsAtOrBeforeFirstNumber).count();
@@ -45,7 +52,7 @@ final class EventCursor {
       if ((isNewestFirst ? event.getNumber() <= firstNumber : event.getNumber() >= firstNumber)
           && filter.acceptsHead(event)) {
         event.readBody();
-        if (filter.acceptsBody(event)) {
+        if (timeTest.test(event) && filter.acceptsBody(event)) {
           return true;
         }
       }

@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
@@ -19,6 +20,8 @@ public final class EventFilter {
   private byte @Nullable [] reservationId;
   private @Nullable ByteString requiredTenant;
   private Predicate<EventReader> bodyTest = _ -> true;
+  private long sinceMillis = Long.MIN_VALUE;
+  private long untilMillis = Long.MAX_VALUE;
 
   public EventFilter requireKind(Predicate<EventKind> test) {
     kinds.removeIf(test.negate());
@@ -51,11 +54,14 @@ public final class EventFilter {
     return this;
   }
 
-  /** {@code untilMillis} is exclusive. */
+  /**
+   * {@code untilMillis} is exclusive. Times can decrease, so {@code sinceMillis} also accepts all
+   * events after one that has exactly that time and passes the other conditions. A poll with the
+   * time of the last event therefore misses none.
+   */
   public EventFilter requireTime(long sinceMillis, long untilMillis) {
-    bodyTest =
-        bodyTest.and(
-            event -> event.getTimeMillis() >= sinceMillis && event.getTimeMillis() < untilMillis);
+    this.sinceMillis = Math.max(this.sinceMillis, sinceMillis);
+    this.untilMillis = Math.min(this.untilMillis, untilMillis);
     return this;
   }
 
@@ -108,6 +114,16 @@ public final class EventFilter {
     return (reservationId == null || event.hasName(reservationId))
         && kinds.contains(event.getKind())
         && causes.contains(event.getCause());
+  }
+
+  boolean hasSinceTime(EventReader event) {
+    return event.getTimeMillis() == sinceMillis;
+  }
+
+  /** {@code sinceNumber} supplies the number of the first event with {@link #hasSinceTime}. */
+  boolean acceptsTime(EventReader event, Supplier<Long> sinceNumber) {
+    return event.getTimeMillis() < untilMillis
+        && (event.getTimeMillis() >= sinceMillis || event.getNumber() > sinceNumber.get());
   }
 
   boolean acceptsBody(EventReader event) {

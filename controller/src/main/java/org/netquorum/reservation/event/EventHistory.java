@@ -142,8 +142,8 @@ public final class EventHistory {
   }
 
   private void countFailure(EventKind kind) {
-    boolean isDown = kind == EventKind.DOWN;
-    while (!failures.tryCount(writer.cause, writer.causeLink, writer.timeMillis, isDown)) {
+    int version = clusterVersion.getAsInt();
+    while (!failures.tryCount(writer.cause, writer.causeLink, writer.timeMillis, kind, version)) {
       EventRing.Page page = writer.writeLinkFailure(prepareRing(EventKind.LINK_FAILED));
       failures.addFailure(writer.cause, writer.causeLink, page, page.length);
     }

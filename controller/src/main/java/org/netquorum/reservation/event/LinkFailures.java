@@ -2,6 +2,7 @@ package org.netquorum.reservation.event;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.netquorum.model.DecisionCause;
+import org.netquorum.model.VersionRange;
 
 /** Finds the newest {@link EventKind#LINK_FAILED} of each link, and counts its reservations. */
 final class LinkFailures {
@@ -28,20 +29,29 @@ final class LinkFailures {
         computeKey(cause, link), new Counts(page, endOffset - EventFormat.COUNTS_BYTES));
   }
 
-  /** Counts a reservation, or returns false if {@code link} has no failure in progress. */
-  boolean tryCount(DecisionCause cause, int link, long timeMillis, boolean isDown) {
+  /** Counts a change, or returns false if {@code link} has no failure in progress. */
+  boolean tryCount(
+      DecisionCause cause, int link, long timeMillis, EventKind kind, int clusterVersion) {
     Counts counts = countsByKey.get(computeKey(cause, link));
     if (counts == null
-        || timeMillis
-                - EventFormat.readLong(counts.page.data, counts.offset + EventFormat.LAST_TIME)
+        || Math.abs(
+                timeMillis
+                    - EventFormat.readLong(counts.page.data, counts.offset + EventFormat.LAST_TIME))
             > MAX_GAP_MILLIS) {
       return false;
     }
     byte[] data = counts.page.getExclusiveData();
-    int offset = counts.offset + (isDown ? EventFormat.DOWN_COUNT : EventFormat.MOVED_COUNT);
-    EventFormat.INT.set(data, offset, EventFormat.readInt(data, offset) + 1);
+    boolean isDown = kind == EventKind.DOWN;
+    if (isDown || isMove(kind) || clusterVersion < VersionRange.SECOND_VERSION) {
+      int offset = counts.offset + (isDown ? EventFormat.DOWN_COUNT : EventFormat.MOVED_COUNT);
+      EventFormat.INT.set(data, offset, EventFormat.readInt(data, offset) + 1);
+    }
     EventFormat.LONG.set(data, counts.offset + EventFormat.LAST_TIME, timeMillis);
     return true;
+  }
+
+  private static boolean isMove(EventKind kind) {
+    return kind == EventKind.MOVED || kind == EventKind.PROMOTED || kind == EventKind.RESTORED;
   }
 
   void removeDiscardedFailures() {

@@ -71,7 +71,7 @@ final class DecisionApplier {
     this.logIndex = logIndex;
     sequence = reader.getSequence();
     change.setCause(reader.getCause());
-    state.timeMillis = Math.max(state.timeMillis, reader.getLeaderTimeMillis());
+    state.timeMillis = state.computeNextTimeMillis(reader.getLeaderTimeMillis());
     reader.startEvents(state.events, state.timeMillis);
     for (Operation operation = reader.nextOperation();
         operation != null;

@@ -41,6 +41,9 @@ import org.netquorum.reservation.wire.InventoryChunk;
  * thread has a {@link #copy} that is ahead of it.
  */
 public final class ReplicaState {
+  /** The time stops for at most this long. It is below the gap between two failures of a link. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 5000;
+
   /** Open vSwitch pushes labels behind an LLC/SNAP header, which the next switch reads as this. */
   private static final int SNAP_LABEL = 0xaaaa0;
 
@@ -157,9 +160,21 @@ public final class ReplicaState {
     return lastSequence.getAcquire();
   }
 
-  /** Returns the highest Unix time that a leader has logged, or 0. It never decreases. */
+  /** Returns the Unix time of the last decision, or 0. */
   public long getTimeMillis() {
     return timeMillis;
+  }
+
+  /**
+   * Returns the time of a change whose author's wall clock shows {@code clockMillis}, or 0 for no
+   * clock. It decreases only from version 5 on, and only if one of the two clocks was wrong.
+   */
+  public long computeNextTimeMillis(long clockMillis) {
+    boolean isCorrection =
+        clockMillis != 0
+            && clockMillis < timeMillis - MAX_CLOCK_SKEW_MILLIS
+            && clusterVersion >= VersionRange.SECOND_VERSION;
+    return isCorrection ? clockMillis : Math.max(timeMillis, clockMillis);
   }
 
   /**

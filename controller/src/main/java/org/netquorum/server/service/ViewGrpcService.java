@@ -32,16 +32,25 @@ public final class ViewGrpcService implements BindableService {
   private final BooleanSupplier caughtUp;
   private final Executor watchExecutor;
   private final LongSupplier clock;
+
+  /** A client subtracts the elapsed time of its watch, which must therefore be a lower bound. */
+  private final LongSupplier monotonicClock;
+
   private final WideViewReads wideReads;
   private final TopologyLongPolls longPolls;
 
   /** {@code caughtUp} tells whether the inventory has caught up with the log since boot. */
   public ViewGrpcService(
-      NetworkView view, BooleanSupplier caughtUp, Executor watchExecutor, LongSupplier clock) {
+      NetworkView view,
+      BooleanSupplier caughtUp,
+      Executor watchExecutor,
+      LongSupplier clock,
+      LongSupplier monotonicClock) {
     this.view = view;
     this.caughtUp = caughtUp;
     this.watchExecutor = watchExecutor;
     this.clock = clock;
+    this.monotonicClock = monotonicClock;
     wideReads = new WideViewReads(view::getInventory);
     longPolls = new TopologyLongPolls(view, watchExecutor, clock);
   }
@@ -123,7 +132,11 @@ public final class ViewGrpcService implements BindableService {
       return;
     }
     new ViewWatch(
-            view, request, (ServerCallStreamObserver<ViewReply>) observer, watchExecutor, clock)
+            view,
+            request,
+            (ServerCallStreamObserver<ViewReply>) observer,
+            watchExecutor,
+            monotonicClock)
         .start();
   }
 

@@ -23,7 +23,7 @@ public final class TimedFlowCache implements FlowCache {
 
   @Override
   public void runWhenRevalidated(Runnable task) {
-    waits.add(new Wait(task, scheduler.getNanos(), lag.get().toNanos()));
+    waits.add(new Wait(task, scheduler.getMonotonicNanos(), lag.get().toNanos()));
     if (waits.size() == 1) {
       runDueTasks();
     }
@@ -34,7 +34,7 @@ public final class TimedFlowCache implements FlowCache {
     while (!waits.isEmpty()) {
       Wait wait = waits.element();
       long remainingNanos =
-          wait.startNanos() + Math.max(wait.lagNanos(), lagNanos) - scheduler.getNanos();
+          wait.startNanos() + Math.max(wait.lagNanos(), lagNanos) - scheduler.getMonotonicNanos();
       if (remainingNanos > 0) {
         scheduler.schedule(remainingNanos, this::runDueTasks);
         return;

@@ -474,7 +474,7 @@ final class IngressEntry extends RuleEntry {
     RuleContext context = getContext();
     long delayNanos =
         pacer.requestChange(
-            context.scheduler().getNanos(),
+            context.scheduler().getMonotonicNanos(),
             actualKbps,
             context.meterBurst().computeKilobits(actualKbps),
             meter.rateKbps());
@@ -522,7 +522,8 @@ final class IngressEntry extends RuleEntry {
 
   private void recordRefill(long previousRateKbps, long burstKilobits) {
     pacer = pacer == null ? new ResizePacer() : pacer;
-    pacer.recordRefill(getContext().scheduler().getNanos(), previousRateKbps, burstKilobits);
+    pacer.recordRefill(
+        getContext().scheduler().getMonotonicNanos(), previousRateKbps, burstKilobits);
   }
 
   @Override

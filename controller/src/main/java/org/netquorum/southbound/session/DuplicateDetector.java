@@ -89,14 +89,15 @@ public final class DuplicateDetector {
    */
   @Nullable String findDuplicate(int switchIndex) {
     Duplicate duplicate = duplicates.get(switchIndex);
-    return duplicate == null || scheduler.getNanos() - duplicate.lastSeenNanos() > HOLD_DOWN_NANOS
+    return duplicate == null
+            || scheduler.getMonotonicNanos() - duplicate.lastSeenNanos() > HOLD_DOWN_NANOS
         ? null
         : duplicate.detail();
   }
 
   /** Starts or extends the hold-down of the switch. */
   void addDuplicate(int switchIndex, String detail) {
-    duplicates.put(switchIndex, new Duplicate(detail, scheduler.getNanos()));
+    duplicates.put(switchIndex, new Duplicate(detail, scheduler.getMonotonicNanos()));
   }
 
   /**

@@ -114,7 +114,7 @@ public final class UsageSampler {
 
     private final FlowMatch match;
     private final long createdRevision;
-    private final long startNanos = scheduler.getNanos();
+    private final long startNanos = scheduler.getMonotonicNanos();
 
     Measurement(UsageRequest request) {
       match = decodeMatch(request);
@@ -133,7 +133,9 @@ public final class UsageSampler {
       if (meter == null) {
         // Without an ingress rule that meters, the reservation forwards nothing.
         result.complete(
-            UsageSample.newBuilder().setWaitNanos(scheduler.getNanos() - startNanos).build());
+            UsageSample.newBuilder()
+                .setWaitNanos(scheduler.getMonotonicNanos() - startNanos)
+                .build());
         return;
       }
       readMeter(
@@ -173,7 +175,7 @@ public final class UsageSampler {
       if (!checkRunning()) {
         return;
       }
-      long requestNanos = scheduler.getNanos();
+      long requestNanos = scheduler.getMonotonicNanos();
       channel.sendRequest(
           new ControllerMessage.ReadMeterStatistics(meter.meterId()),
           reply -> {

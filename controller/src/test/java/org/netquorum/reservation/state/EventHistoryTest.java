@@ -342,4 +342,55 @@ class EventHistoryTest {
         MemoryBudget.LARGEST.computeFreeBytes(leaderState));
     assertEquals(0, leaderState.getEvents().captureEvents().getLastNumber());
   }
+
+  private void stepClock(long stepMillis) {
+    timeMillis += stepMillis;
+    startTimedBlock();
+  }
+
+  @Test
+  void timesFollowACorrectedClockAndFailuresStaySeparate() {
+    stepClock(86_400_000);
+    int slot = createRecord("r");
+    moveRecord(slot, SECOND_PATH, 0);
+    stepClock(-86_400_000);
+    moveRecord(slot, FIRST_PATH, 2);
+    long correctedMillis = timeMillis;
+    moveRecord(slot, SECOND_PATH, 0);
+
+    assertEquals(correctedMillis, fixture.state.getRecord(slot).changedAtMillis());
+    assertEquals(
+        correctedMillis, listEvents(new EventFilter(), EventReader::getTimeMillis).getLast());
+    assertEquals(List.of("0: 1/0", "2: 1/0", "0: 1/0"), listFailures());
+  }
+
+  @Test
+  void version4KeepsTheHighestTime() {
+    fixture.state.clusterVersion = VersionRange.FIRST_VERSION;
+    long fastMillis = timeMillis;
+    createRecord("fast");
+    stepClock(-86_400_000);
+    assertEquals(fastMillis, fixture.state.getRecord(createRecord("r")).changedAtMillis());
+  }
+
+  @Test
+  void pollWithTheTimeOfAFastEventGetsAllLaterEvents() {
+    createRecord("before");
+    stepClock(20_000);
+    long fastMillis = timeMillis;
+    createRecord("fast");
+    stepClock(-20_000);
+    createRecord("earlier");
+    long laterMillis = timeMillis;
+    createRecord("later");
+
+    Function<Long, List<String>> listSince =
+        sinceMillis ->
+            listEvents(
+                new EventFilter().requireTime(sinceMillis, Long.MAX_VALUE),
+                EventReader::decodeName);
+    assertEquals(List.of("fast", "earlier", "later"), listSince.apply(fastMillis));
+    assertEquals(List.of("fast", "later"), listSince.apply(laterMillis));
+    assertEquals(List.of("fast"), listSince.apply(fastMillis - 1));
+  }
 }
