@@ -157,7 +157,7 @@ class ForeignRuleMoveTest {
                 && deletion.key().table() == 0;
     var result = startMove(1, /* isDryRun= */ false);
     runAndCheckPackets(12_000);
-    assertEquals(Reason.INVALID_ARGUMENT, getReason(result));
+    assertEquals(Reason.OUTCOME_UNKNOWN, getReason(result));
     assertTrue(result.exceptionNow().getMessage().contains("priority 3, cookie 0x3"));
     assertEquals(
         RULE_COUNT, target.foreignRules.stream().filter(rule -> rule.table() == 0).count());

@@ -106,6 +106,11 @@ public final class ForeignRules {
     return rules.stream().filter(this::isMplsEntryRule).toList();
   }
 
+  /** Returns the rules that send packets to the handoff table past the rules below them. */
+  List<FlowRule> listEntryRules() {
+    return rules.stream().filter(rule -> isMplsEntryRule(rule) || isFilterEntryRule(rule)).toList();
+  }
+
   /** Returns the misplaced rules of table 0 whose {@link #createReplacements} are incomplete. */
   private List<FlowRule> listUnmovedRules() {
     Set<FlowRule> listed = new HashSet<>(rules);

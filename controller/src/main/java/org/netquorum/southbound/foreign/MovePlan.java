@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.RuleRelocation;
 import org.netquorum.southbound.openflow.SwitchMessage.Group;
@@ -39,6 +41,8 @@ public record MovePlan(
   /** Bounds the time for which planning holds the switch thread. */
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
 
+  private static final List<FlowRule> HOST_FILTERS = IsolationRules.createHostFilters();
+
   /** {@code groups} may be empty if no rule uses a group. */
   public static MovePlan create(
       Pipeline pipeline, List<FlowRule> listedRules, List<Group> groups, IntPredicate isLinkPort) {
@@ -56,7 +60,7 @@ public record MovePlan(
     int minPriority =
         (originals.isEmpty() ? 0 : originals.getFirst().priority()) + (isCopied ? 1 : 0);
     List<FlowRule> otherEntryRules =
-        foreign.listMplsEntryRules().stream()
+        foreign.listEntryRules().stream()
             .filter(rule -> !isCopied && !replacements.contains(rule))
             .toList();
     List<FlowRule> residents =
@@ -101,7 +105,19 @@ public record MovePlan(
     if (foreign.forwardsMpls(rule) && (inPort == 0 || isLinkPort.test(inPort))) {
       return "forwards MPLS, so its in_port must be a port that is not a link";
     }
+    if (bypassesHostFilter(pipeline, rule)) {
+      return "outranks a host filter, which would drop some of its packets after the move";
+    }
     return RuleRelocation.findRefusalReason(pipeline, rule);
+  }
+
+  /** An upgrade may add the filters only later, so they count whether or not they are listed. */
+  private static boolean bypassesHostFilter(Pipeline pipeline, FlowRule rule) {
+    return pipeline.dialect() == Dialect.OPEN_VSWITCH
+        && !rule.isDropRule()
+        && HOST_FILTERS.stream()
+            .anyMatch(filter ->
+                rule.priority() >= filter.priority() && rule.match().overlaps(filter.match()));
   }
 
   private static @Nullable String findOverlap(
@@ -113,7 +129,7 @@ public record MovePlan(
     }
     for (FlowRule entry : entryRules) {
       if (entry.priority() >= rule.priority() && entry.match().overlaps(rule.match())) {
-        return "would get the MPLS packets of the rule with " + ForeignRules.describeRule(entry);
+        return "would get the packets of the entry rule with " + ForeignRules.describeRule(entry);
       }
     }
     return null;
@@ -141,16 +157,10 @@ public record MovePlan(
     return reasons;
   }
 
-  /**
-   * Returns a sentence for each of {@code remainingRules}: the originals that outlived their
-   * deletion, since the switch lists their match inexactly.
-   */
-  public static List<String> describeRemainingRules(List<FlowRule> remainingRules) {
-    return remainingRules.stream()
-        .map(rule ->
-            "the rule with %s has a match that OpenFlow 1.3 cannot express"
-                .formatted(ForeignRules.describeRule(rule)))
-        .toList();
+  /** Describes an original that outlived its deletion, since the switch lists it inexactly. */
+  public static String describeRemainingRule(FlowRule rule) {
+    return "the rule with %s has a match that OpenFlow 1.3 cannot express"
+        .formatted(ForeignRules.describeRule(rule));
   }
 
   /** Returns {@code listedRules} with the additions. */

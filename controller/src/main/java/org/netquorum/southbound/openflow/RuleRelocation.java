@@ -47,8 +47,8 @@ public final class RuleRelocation {
       return "changes a VLAN tag without matching whether the packet has one, which the switch lists inexactly if the rule was written in OpenFlow 1.0";
     }
     TableReferences references = TableReferences.ofRule(rule);
-    return references.hasStatefulAction()
-        ? "has an extension action with state, such as learn or ct"
+    return references.hasImmovableAction()
+        ? "has an extension action with state or nested actions, such as learn, ct or clone"
         : findRefusalReason(pipeline, references);
   }
 

@@ -45,7 +45,7 @@ public final class TableReferences {
   private final int currentTable;
   private final BitSet tables = new BitSet();
   private boolean hasUnknownType;
-  private boolean hasStatefulAction;
+  private boolean hasImmovableAction;
   private boolean usesGroup;
 
   private TableReferences(int currentTable) {
@@ -77,9 +77,9 @@ public final class TableReferences {
     return hasUnknownType;
   }
 
-  /** Returns whether an action depends on the identity of its rule, or on others of its table. */
-  boolean hasStatefulAction() {
-    return hasStatefulAction;
+  /** Returns whether an action has state or nested actions, so that a copy may differ. */
+  boolean hasImmovableAction() {
+    return hasImmovableAction;
   }
 
   public boolean usesGroup() {
@@ -126,14 +126,17 @@ public final class TableReferences {
     switch (subtype) {
       case NICIRA_RESUBMIT -> tables.set(currentTable);
       case NICIRA_RESUBMIT_TABLE, NICIRA_RESUBMIT_CONNTRACK -> addTable(bytes, 12, currentTable);
-      case NICIRA_CLONE -> addActions(bytes.position(16));
-      case NICIRA_CONJUNCTION, NICIRA_FIN_TIMEOUT -> hasStatefulAction = true;
+      case NICIRA_CLONE -> {
+        hasImmovableAction = true; // Its nested actions may be listed inexactly.
+        addActions(bytes.position(16));
+      }
+      case NICIRA_CONJUNCTION, NICIRA_FIN_TIMEOUT -> hasImmovableAction = true;
       case NICIRA_CONNTRACK -> {
-        hasStatefulAction = true;
+        hasImmovableAction = true;
         addTable(bytes, 18, /* defaultTable= */ -1);
       }
       case NICIRA_LEARN, NICIRA_LIMITED_LEARN -> {
-        hasStatefulAction = true;
+        hasImmovableAction = true;
         addTable(bytes, 26, currentTable);
       }
       default -> hasUnknownType |= !TABLE_INDEPENDENT_SUBTYPES.contains(subtype);

@@ -206,7 +206,12 @@ public final class RuleMove {
                         .map(rule -> RuleRelocation.createCopy(channel.getPipeline(), rule))
                         .toList()),
                 /* isDeletion= */ true,
-                () -> refuseMove(MovePlan.describeRemainingRules(remainingRules))));
+                () ->
+                    fail(
+                        Reason.OUTCOME_UNKNOWN,
+                        "the move is incomplete: %s; the originals are back in table 0, and copies of the others remain in the handoff table; move or delete that rule yourself, and repeat the move"
+                            .formatted(
+                                MovePlan.describeRemainingRule(remainingRules.getFirst())))));
   }
 
   private void addRules(List<FlowRule> rules, Runnable nextStep) {

@@ -239,7 +239,7 @@ class MovePlanTest {
     assertEquals(
         Set.of(7L), findOutcomes(plan.applyAdditions(staticRules), 0, FlowMatch.ofLabel(2, 16)));
     assertRefused("in_port", createForeignRule(0, 45_000, 7, FlowMatch.ANY));
-    assertRefused("would get the MPLS packets", DEFAULT_RULE, plan.entryRules().getFirst());
+    assertRefused("would get the packets", DEFAULT_RULE, plan.entryRules().getFirst());
   }
 
   /** LOSS-660. */
@@ -255,6 +255,28 @@ class MovePlanTest {
           createForeignRule(0, 5, 0, FlowMatch.ofEthernet(2, 7)).withInstructions(instructions);
       assertEquals(List.of(), createPlan(openVSwitch, tagged).refusalReasons());
     }
+  }
+
+  /** LOSS-772. */
+  @Test
+  void ruleWhosePacketsWouldChangeByAHostFilterOrItsExemptionIsRefused() {
+    Pipeline openVSwitch = new Pipeline(Dialect.OPEN_VSWITCH, 100);
+    FlowRule aboveFilters = createForeignRule(0, 36_000, 0, FlowMatch.ANY.withInPort(10));
+    assertTrue(
+        createPlan(openVSwitch, aboveFilters).refusalReasons().getFirst().contains("host filter"));
+    assertEquals(
+        List.of(), createPlan(openVSwitch, aboveFilters.withPriority(32_768)).refusalReasons());
+    FlowRule exemption =
+        aboveFilters.withPriority(34_950).withInstructions(List.of(new Instruction.GotoTable(100)));
+    assertRefused("entry rule", DEFAULT_RULE, exemption);
+  }
+
+  /** LOSS-772. */
+  @Test
+  void cloneIsNotMoved() {
+    FlowRule cloning =
+        createRuleWithAction("ffff001800002320002a000000000000" + "0011000881000000");
+    assertRefused("clone", DEFAULT_RULE.withInstructions(cloning.instructions()));
   }
 
   private static FlowRule createRuleWithAction(String hexEncoding) {
