@@ -79,9 +79,12 @@ class RoutedNetwork:
             rule.delay_us = int(500 * round_trip_ms)
 
     def drop_peer_packets(self, sources, targets):
-        for rule in self._list_rules(sources, targets, [PEER]):
+        self.drop_packets(sources, targets, PEER)
+
+    def drop_packets(self, sources, targets, service):
+        for rule in self._list_rules(sources, targets, [service]):
             rule.is_dropped = True
 
     def heal_partitions(self):
-        for rule in self._list_rules(self.namespaces, self.namespaces, [PEER]):
+        for rule in self._list_rules(self.namespaces, self.namespaces, SERVICES):
             rule.is_dropped = False
