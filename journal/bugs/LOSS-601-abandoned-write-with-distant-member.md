@@ -13,3 +13,6 @@
 **Tests.** `PausedWriteTest.lostCancellationDoesNotRenewTheFence`, and `CallerProbeTest` on real sockets. The simulator's checker no longer allows 50 ms for a cancellation to arrive.
 
 **Cost.** One round trip to the caller for each renewal, and at most four renewals. Writes with a fence, and those that are not superseded, pay nothing.
+
+**Still open.** An independent model tester of this fix closed an HTTPS connection gracefully, and the abandoned write undid a later one in 14 of 40 trials. The `close_notify`, or the FIN of a half-close, is lost and awaits its retransmission, while the open socket acknowledges the probe.
+That acknowledgement has a sequence number beyond the hole, which `TCP_INFO` does not show. Not yet tried: renewing no fence in HTTP/1 once the controller has missed its peers since the arrival. `known-issues/run LOSS-601` shows it with a half-close.
