@@ -298,6 +298,11 @@ public sealed class EncodedRecord permits RecordBuffer {
   }
 
   /** Requires a match. */
+  public final int getVlan() {
+    return data[offset + getMatchOffset() + 1];
+  }
+
+  /** Requires a match. */
   public final int getEgressPort() {
     return data[offset + getMatchOffset() + TrafficMatch.SELECTOR_FIELD_COUNT];
   }

@@ -63,7 +63,7 @@ final class EgressIndex {
         addCount(egress.switchIndex(), egress.port(), ANY_ETHERNET, sign);
       }
     } else if (record.hasMatch() && record.getEgressPort() != 0) {
-      int vlanKey = FIRST_IPV4_VLAN + Objects.requireNonNull(record.decodeMatch()).vlan();
+      int vlanKey = FIRST_IPV4_VLAN + record.getVlan();
       addCount(record.getDestination(), record.getEgressPort(), vlanKey, sign);
       addCount(record.getDestination(), record.getEgressPort(), ANY_IPV4, sign);
       if (record.isBidirectional()) {
