@@ -13,4 +13,4 @@ A reservation without a standby path still moves, make before break and only ont
 
 **Test.** `HistoryBreakTest.switchThatConnectsLateCostsNoStandbyPath`, for the source, the destination and both transit switches.
 
-**Cost.** Such a reservation stays `COMMITTED` until the switch connects or is removed. If the lost history deleted its rules on that switch, it delivers nothing until then.
+**Cost.** Such a reservation stays `COMMITTED` until the switch connects or is removed. It also delivered nothing if the lost history had deleted its rules there, which [OUTAGE-770](OUTAGE-770-protected-path-stays-on-absent-switch.md) corrected.

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,35 @@ class HistoryBreakTest extends ThreeRouteFixture {
             .filter(event -> event.getReservationId().equals("r"))
             .map(Event::getKind)
             .toList());
+    assertEquals(List.of(), losses);
+  }
+
+  /** OUTAGE-770. The lost history has moved the path to z, and deleted its rules on x and y. */
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "y", "x,y"})
+  void protectedReservationDeliversWhileTransitSwitchesStayAbsent(String absentSwitchIds)
+      throws IOException {
+    Reservation moved =
+        reserve(
+            createRequest("r", 10, 100_000).toBuilder().setProtection(Protection.STANDBY).build());
+    saveState();
+    List<Integer> cutLinks = List.of(FIRST_LINK_OF_X, FIRST_LINK_OF_Y);
+    cutLinks.forEach(link -> deployment.getDataPlane().setLinkCut(link, true));
+    deployment.getEvents().runFor(5_000);
+    assertEquals(Map.of("r", "azb"), readPaths());
+    List<SimulatedSwitch> absentSwitches =
+        Stream.of(absentSwitchIds.split(",")).map(this::getSwitch).toList();
+    absentSwitches.forEach(absent -> absent.setControllers(List.of()));
+    cutLinks.forEach(link -> deployment.getDataPlane().setLinkCut(link, false));
+
+    returnToSavedState(BreakKind.RESTORE);
+    assertTrue(isDelivered(moved));
+    watched.add(moved);
+    absentSwitches.forEach(absent -> absent.setControllers(MEMBER_IDS));
+    deployment.getEvents().runFor(20_000);
+    Reservation after = readReservations().get("r");
+    assertEquals(ReservationState.INSTALLED, after.getState());
+    assertFalse(after.getStandbyPathList().isEmpty());
     assertEquals(List.of(), losses);
   }
 

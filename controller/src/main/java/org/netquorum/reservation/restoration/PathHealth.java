@@ -287,16 +287,28 @@ public final class PathHealth {
 
   /**
    * Exempts the destination, which no path can avoid. After a break in the history, a switch that
-   * has not connected yet presumably has its rules. It is then no reason to retire a standby path,
-   * or to move the primary one, which may cost the standby path too.
+   * has not connected yet is no reason to retire a standby path. It moves the primary path, which
+   * may cost the standby path too, only if the ingress can use neither.
    */
   private boolean preventsInstallation(ReservationRecord record, PathVersion path, int link) {
+    PathVersion standby = record.getStandbyPath();
     boolean awaitsSwitches =
-        record.getStandbyPath() != null && path.revision() < recoverySequence.getAsLong();
+        standby != null
+            && path.revision() < recoverySequence.getAsLong()
+            && (path.equals(standby)
+                || !hasUnreachableTransit(record, path)
+                || !hasUnreachableTransit(record, standby));
     int target = getInventory().getTarget(link);
     return (linkStates.getReportedState(link) == LinkState.UNREACHABLE && !awaitsSwitches)
         || (target != record.demand().destination()
             && (getAvoidedSwitches().get(target) || bookings.get().isOverbooked(target)));
+  }
+
+  private boolean hasUnreachableTransit(ReservationRecord record, PathVersion path) {
+    return Arrays.stream(path.links())
+        .map(getInventory()::getTarget)
+        .filter(target -> target != record.demand().destination())
+        .anyMatch(target -> switchStates.getSwitchState(target) == SwitchState.UNREACHABLE);
   }
 
   private int findFailedLink(PathVersion path, IntFunction<LinkState> states) {

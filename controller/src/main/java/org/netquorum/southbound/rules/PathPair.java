@@ -9,11 +9,13 @@ import org.netquorum.model.PathVersion;
  * they are not current, so the choice between them is local and needs no log entry.
  *
  * @param isPrimaryReady whether the ingress rule may start to lead to {@code primary}
+ * @param isPrimaryOverdue whether a hop of {@code primary} fails to confirm its rule
  * @param isReturnDelayed see {@link ReturnGuard}
  */
 record PathPair(
     PathVersion primary,
     boolean isPrimaryReady,
+    boolean isPrimaryOverdue,
     PathVersion standby,
     boolean isStandbyReady,
     boolean isReturnDelayed) {
@@ -32,7 +34,13 @@ record PathPair(
     if (!isStandbyReady) {
       return false;
     }
+    // After a break in the history, an unreachable switch may lack the rules of the primary path.
+    boolean mayLackRules =
+        isPrimaryOverdue
+            && primaryCondition == PathCondition.UNCERTAIN
+            && (installedPath == null || installedPath.equals(primary));
     return primaryCondition.prefersPath(standbyCondition)
+        || (mayLackRules && !standbyCondition.isFailed())
         || (!isPrimaryReady
             && installedPath != null
             && PathCondition.of(linkStates, installedPath).prefersPath(standbyCondition));
