@@ -67,6 +67,13 @@ public final class IsolationRules {
             : List.of());
   }
 
+  static boolean isFilterOrPortRule(FlowRule rule) {
+    return rule.table() == 0
+        && (rule.priority() == Pipeline.HOST_FILTER_PRIORITY
+            || rule.priority() == Pipeline.SOURCE_FILTER_PRIORITY
+            || rule.priority() == Pipeline.RESTRICTED_PORT_PRIORITY);
+  }
+
   /** Creates the handoff rule of a switch with port rules, which removes their mark. */
   public static FlowRule createHandoffRule(Pipeline pipeline) {
     return pipeline

@@ -23,6 +23,12 @@ final class Pseudowire {
   private static final long PUSH_FLAG = 1 << 17;
 
   private static final int ETH_TYPE_MULTICAST_MPLS = 0x8848;
+  private static final FlowMatch MULTICAST_MPLS_MATCH =
+      FlowMatch.ANY.withEthType(ETH_TYPE_MULTICAST_MPLS);
+  private static final FlowMatch PRIORITY_TAG_MATCH =
+      FlowMatch.ANY
+          .withField(MatchField.ofMetadata(PUSH_FLAG, PUSH_FLAG))
+          .withField(MatchField.of(OXM_VLAN_VID, VLAN_PRESENT, -1));
 
   /** A bridge along a link never learns a multicast address, so no host can make it filter one. */
   static final Action SET_OUTER_DESTINATION =
@@ -114,16 +120,9 @@ final class Pseudowire {
   /** Creates the rules of the frame table, which sees a frame without its first tag. */
   static List<FlowRule> createStaticRules(Pipeline pipeline) {
     return List.of(
-        createFrameRule(
-            pipeline,
-            4,
-            FlowMatch.ANY
-                .withField(MatchField.ofMetadata(PUSH_FLAG, PUSH_FLAG))
-                .withField(MatchField.of(OXM_VLAN_VID, VLAN_PRESENT, -1)),
-            createSetMetadata(0)),
+        createFrameRule(pipeline, 4, PRIORITY_TAG_MATCH, createSetMetadata(0)),
         createFrameRule(pipeline, 3, FlowMatch.ANY_MPLS, NiciraActions.EXIT),
-        createFrameRule(
-            pipeline, 3, FlowMatch.ANY.withEthType(ETH_TYPE_MULTICAST_MPLS), NiciraActions.EXIT),
+        createFrameRule(pipeline, 3, MULTICAST_MPLS_MATCH, NiciraActions.EXIT),
         createFrameRule(
             pipeline,
             2,
@@ -135,6 +134,15 @@ final class Pseudowire {
             FlowMatch.ANY.withField(MatchField.ofMetadata(EGRESS_FLAG, EGRESS_FLAG)),
             NiciraActions.RESTORE_TAG,
             NiciraActions.OUTPUT_TO_METADATA));
+  }
+
+  /**
+   * Returns whether {@code rule} is a rule of the frame table that release 0.4.0 lacks. Without it,
+   * a service loses the frames that it matches, and carries all others.
+   */
+  static boolean isOptionalRule(Pipeline pipeline, FlowRule rule) {
+    return rule.table() == pipeline.getFrameTable()
+        && (rule.match().equals(PRIORITY_TAG_MATCH) || rule.match().equals(MULTICAST_MPLS_MATCH));
   }
 
   private static FlowRule createFrameRule(

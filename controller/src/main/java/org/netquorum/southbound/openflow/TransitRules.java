@@ -127,6 +127,11 @@ public final class TransitRules {
     return new FlowKey(0, Pipeline.SEGMENT_ENTRY_PRIORITY, STACK_MATCH.withInPort(inPort));
   }
 
+  /** Returns whether paths and probes work without the static {@code rule}. */
+  public static boolean isOptionalRule(Pipeline pipeline, FlowRule rule) {
+    return Pseudowire.isOptionalRule(pipeline, rule) || IsolationRules.isFilterOrPortRule(rule);
+  }
+
   /** Returns whether {@code rule} is one of {@link #createStaticRules}. */
   public static boolean isStaticPathRule(Pipeline pipeline, FlowRule rule) {
     return rule.hasCookieOf(0)

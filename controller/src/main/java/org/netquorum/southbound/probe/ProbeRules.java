@@ -73,6 +73,13 @@ public final class ProbeRules {
     return rules;
   }
 
+  /** Returns whether {@code rule} returns probes. Its key depends on the cluster version. */
+  public static boolean isReturnRule(Pipeline pipeline, FlowRule rule) {
+    return rule.table() == pipeline.getFirstPrivateTable()
+        && rule.priority() == Pipeline.PROBE_PRIORITY
+        && rule.match().ethType() == ProbeFrame.ETHERTYPE;
+  }
+
   /** Creates the temporary rule that sends the frames of one discovery to the controller. */
   public static FlowRule createDiscoveryRule(long destinationAddress, int controllerId) {
     return createRule(

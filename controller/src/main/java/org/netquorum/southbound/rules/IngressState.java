@@ -88,7 +88,13 @@ record IngressState(
       boolean isPrimaryReady = hops == HopStatus.CONFIRMED;
       if (standby != null) {
         boolean isStandbyReady = standbyHops == HopStatus.CONFIRMED;
-        if (new PathPair(primary, isPrimaryReady, hops == HopStatus.OVERDUE, standby, isStandbyReady, isReturnDelayed)
+        if (new PathPair(
+                primary,
+                isPrimaryReady,
+                hops == HopStatus.OVERDUE,
+                standby,
+                isStandbyReady,
+                isReturnDelayed)
             .selectsStandby(linkStates, installedPath)) {
           return computeActiveState(record, installedPath, standby, isStandbyReady, dropRule);
         }

@@ -344,12 +344,12 @@ public final class RuleTable {
   }
 
   /**
-   * Runs {@code task} once the switch holds all current static rules. The task is dropped if the
+   * Runs {@code task} once the switch holds the required static rules. The task is dropped if the
    * table is detached first.
    */
   public void runAfterStaticRules(Runnable task) {
     checkGraphRevision();
-    if (attachment != null && getStaticRules().awaitRules(task)) {
+    if (attachment != null && getStaticRules().awaitRequiredRules(task)) {
       task.run();
     }
   }

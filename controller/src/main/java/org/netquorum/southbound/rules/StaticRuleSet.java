@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowKey;
@@ -12,22 +13,31 @@ import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TransitRules;
+import org.netquorum.southbound.probe.ProbeRules;
 
 /** The desired {@link StaticRules} of one listed switch, and what waits for them. */
 final class StaticRuleSet {
   private final RuleTable table;
   private final Set<FixedEntry> missingEntries = new HashSet<>(0);
   private final Set<Runnable> waitingTasks = new LinkedHashSet<>(0);
+  private final Set<Runnable> requiredRuleTasks = new LinkedHashSet<>(0);
   private final Set<Runnable> dropRuleTasks = new LinkedHashSet<>(0);
   private final Set<Runnable> segmentRuleTasks = new LinkedHashSet<>(0);
 
   /** Those of {@code missingEntries} that lead packets to and through the shared rules. */
   private final Set<FixedEntry> missingSegmentEntries = new HashSet<>(0);
 
+  /** Those of {@code missingEntries} whose rule is not {@link TransitRules#isOptionalRule}. */
+  private final Set<FixedEntry> missingRequiredEntries = new HashSet<>(0);
+
   private List<FixedEntry> entries = List.of();
   private @Nullable FixedEntry dropEntry;
+  private @Nullable FixedEntry returnEntry;
 
-  /** The entries that keep an earlier MPLS drop rule until the switch holds the desired one. */
+  /**
+   * The entries that keep an earlier MPLS drop rule or return rule of probes until the switch holds
+   * the desired one.
+   */
   private final Set<FixedEntry> retainedEntries = new LinkedHashSet<>(0);
 
   /** The last argument of {@link #setRules}, while it has a gate that the switch lacks. */
@@ -65,14 +75,19 @@ final class StaticRuleSet {
     List<FixedEntry> changed = new ArrayList<>();
     entries = rules.stream().map(rule -> table.getFixedEntry(rule.getKey())).toList();
     dropEntry = null;
+    returnEntry = null;
     for (int index = 0; index < rules.size(); index++) {
       FixedEntry entry = entries.get(index);
       dropEntry = Pipeline.isMplsDropRule(rules.get(index)) ? entry : dropEntry;
+      returnEntry = isReturnRule(rules.get(index)) ? entry : returnEntry;
       obsolete.remove(entry);
       if (entry.setDesiredState(DesiredState.of(rules.get(index)))) {
         missingEntries.add(entry);
-        if (TransitRules.isStaticPathRule(table.getPipeline(), rules.get(index))) {
-          missingSegmentEntries.add(entry);
+        if (!TransitRules.isOptionalRule(table.getPipeline(), rules.get(index))) {
+          missingRequiredEntries.add(entry);
+          if (TransitRules.isStaticPathRule(table.getPipeline(), rules.get(index))) {
+            missingSegmentEntries.add(entry);
+          }
         }
         changed.add(entry);
       }
@@ -90,24 +105,35 @@ final class StaticRuleSet {
 
   /**
    * Returns whether the unclaimed {@code entry} must keep its rule. A switch never loses its last
-   * MPLS drop rule to a replacement, not even in a full table.
+   * MPLS drop rule or return rule to a replacement, not even in a full table.
    */
   boolean tryRetainRule(FixedEntry entry) {
     FlowRule installed = entry.getInstalledRule();
     boolean isRetained =
         installed != null
-            && Pipeline.isMplsDropRule(installed)
-            && missingEntries.contains(dropEntry);
+            && ((Pipeline.isMplsDropRule(installed) && missingEntries.contains(dropEntry))
+                || (isReturnRule(installed) && missingEntries.contains(returnEntry)));
     if (isRetained && retainedEntries.add(entry)) {
       runReadyTasks();
     }
     return isRetained;
   }
 
+  private boolean isReturnRule(FlowRule rule) {
+    return ProbeRules.isReturnRule(table.getPipeline(), rule);
+  }
+
+  private boolean retainsRule(Predicate<FlowRule> test) {
+    return retainedEntries.stream()
+        .map(FixedEntry::getInstalledRule)
+        .anyMatch(rule -> rule != null && test.test(rule));
+  }
+
   void onEntryConverged(FixedEntry entry) {
     boolean wasMissing = missingEntries.remove(entry);
     missingSegmentEntries.remove(entry);
-    if (entry.equals(dropEntry)) {
+    missingRequiredEntries.remove(entry);
+    if (entry.equals(dropEntry) || entry.equals(returnEntry)) {
       List<FixedEntry> released = List.copyOf(retainedEntries);
       retainedEntries.clear();
       released.forEach(table::enqueue);
@@ -124,6 +150,9 @@ final class StaticRuleSet {
     if (holdsSegmentRules()) {
       runTasks(segmentRuleTasks);
     }
+    if (holdsRequiredRules()) {
+      runTasks(requiredRuleTasks);
+    }
     if (missingEntries.isEmpty()) {
       runTasks(waitingTasks);
     }
@@ -136,8 +165,7 @@ final class StaticRuleSet {
   }
 
   private boolean holdsDropRule() {
-    return !missingEntries.contains(dropEntry)
-        || retainedEntries.stream().anyMatch(FixedEntry::hasInstalledRule);
+    return !missingEntries.contains(dropEntry) || retainsRule(Pipeline::isMplsDropRule);
   }
 
   /**
@@ -171,6 +199,20 @@ final class StaticRuleSet {
     return holdsSegmentRules();
   }
 
+  private boolean holdsRequiredRules() {
+    return missingRequiredEntries.stream()
+        .allMatch(entry -> entry.equals(returnEntry) && retainsRule(this::isReturnRule));
+  }
+
+  /** Like {@link #awaitRules}, but without the optional rules, which a full table may lack. */
+  boolean awaitRequiredRules(Runnable task) {
+    boolean holdsRules = holdsRequiredRules();
+    if (!holdsRules) {
+      requiredRuleTasks.add(task);
+    }
+    return holdsRules;
+  }
+
   /** Returns whether the switch holds all rules; if not, runs {@code task} when it does. */
   boolean awaitRules(Runnable task) {
     if (!missingEntries.isEmpty()) {
@@ -179,13 +221,18 @@ final class StaticRuleSet {
     return missingEntries.isEmpty();
   }
 
-  /** Returns false if the desired rule with {@code key} is missing, and then awaits all rules. */
+  /**
+   * Returns false if the desired rule with {@code key} is missing, and then awaits the required
+   * rules.
+   */
   boolean awaitRule(FlowKey key, Runnable task) {
-    return missingEntries.stream().noneMatch(entry -> entry.hasKey(key)) || awaitRules(task);
+    return missingEntries.stream().noneMatch(entry -> entry.hasKey(key))
+        || awaitRequiredRules(task);
   }
 
   void cancelWait(Runnable task) {
     waitingTasks.remove(task);
+    requiredRuleTasks.remove(task);
     dropRuleTasks.remove(task);
     segmentRuleTasks.remove(task);
   }
