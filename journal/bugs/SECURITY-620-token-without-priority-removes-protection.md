@@ -6,7 +6,7 @@
 
 **Cause.** The check reused `DemandEdit.constrainsPath`, which answers another question: whether the paths must be examined.
 
-**Fix.** Any edit that sets `protection` needs the priority. Such a token can still lower the priority or release the reservation, since both belong to its tenant and take nothing from others.
+**Fix.** Any edit that sets `protection` needs the priority. So does a change of the priority: the first fix allowed that, and an independent model tester removed the protection by lowering the priority in the same edit. Such a token can still release the reservation.
 
 **Test.** `PriorityGrantTest`.
 

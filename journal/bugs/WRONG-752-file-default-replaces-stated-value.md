@@ -8,6 +8,8 @@
 
 **Fix.** A default applies only if the element states no value of that quantity. A distance counts as a delay.
 
+**Failed attempt.** The first fix also treated all keys of a GraphML list as one value, which dropped a default risk group. An independent model tester found that.
+
 **Test.** `PartialFileTest.defaultDoesNotReplaceAValueUnderAnotherKey`.
 
 **Cost.** None.

@@ -36,6 +36,8 @@ class PriorityGrantTest extends ThreeRouteFixture {
             createEdit().setMaxDelayUs(9000),
             createEdit().setProtection(Protection.STANDBY),
             createEdit().setProtection(Protection.NONE),
+            createEdit().setProtection(Protection.NONE).setPriority(4),
+            createEdit().setPriority(4),
             createEdit().setExclude(Exclusions.newBuilder().addSwitches("y")))) {
       assertCallRefused(
           Reason.PERMISSION_DENIED,

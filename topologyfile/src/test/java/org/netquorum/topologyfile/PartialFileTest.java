@@ -63,6 +63,17 @@ class PartialFileTest {
     }
   }
 
+  @Test
+  void graphmlDefaultOfOneListElementAppliesBesideAnother() throws IOException {
+    String graphml =
+        """
+        <graphml><key id='g' for='edge' attr.name='risk_groups.0'><default>site</default></key>
+        <graph><node id='a'/><node id='b'/>
+        <edge source='a' target='b'><data key='risk_groups.1'>duct</data></edge></graph></graphml>
+        """;
+    assertEquals(List.of("duct", "site"), readFile("t.graphml", graphml).getLinks(0).getRiskGroupsList());
+  }
+
   /** WRONG-753. */
   @Test
   void parallelLinksInAnotherOrderNeedPortsForAChange() throws IOException {

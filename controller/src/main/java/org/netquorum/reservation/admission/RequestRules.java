@@ -416,9 +416,12 @@ final class RequestRules {
     ReservationRecord record = resize.record();
     long bandwidthMbps = resize.bandwidthMbps();
     // Otherwise a later restoration would preempt for what this token has asked, or the token
-    // would remove a protection that it cannot set again.
-    if (record.demand().options().priority() < request.getHighestPriority()
+    // would remove a protection or priority that it cannot set again.
+    int storedPriority = stored.demand().options().priority();
+    int priority = record.demand().options().priority();
+    if (Math.min(storedPriority, priority) < request.getHighestPriority()
         && (bandwidthMbps > stored.bandwidthMbps()
+            || priority != storedPriority
             || resize.edit().constrainsPath()
             || resize.edit().protection() != null)) {
       return Outcome.PRIORITY_DENIED;

@@ -48,7 +48,7 @@ final class WriteErrors {
       case PRIORITY_DENIED ->
           new ApiException(
               Reason.PERMISSION_DENIED,
-              "the priority of %s is above the highest_priority %d of this token, which therefore cannot raise its bandwidth_mbps or set max_delay_us, exclude or protection"
+              "the priority of %s is above the highest_priority %d of this token, which therefore cannot raise its bandwidth_mbps or set max_delay_us, exclude, protection or priority"
                   .formatted(id, request.grant().highestPriority()));
       case FOREIGN_ID -> TenantErrors.createForeignIdError(request, state.getState());
       case ENDPOINT_DENIED -> TenantErrors.createEndpointError(request, state.getState());
