@@ -13,8 +13,6 @@ Counting the free cells toward the limit would have refused ordinary edits for g
 
 **Tests.** `RecordPagesTest.growingRecordsLeaveNoPagesOfTheirEarlierLengths`, `copiesOfBothKindsKeepTheirRecordsAcrossCompactions` and `StateSizeTest`.
 
-**Threshold.** A compaction starts only from 2 MiB of free cells. With 1 MiB, a small state of steady size compacted, and `ReplicaStateTest` found the allocation.
-
 **Cost.** A steady load starts no compaction. One compaction copies each record once, after changes have freed half as many bytes. It was not timed.
 
 ## Other places

@@ -35,7 +35,7 @@ final class RecordPages {
   private static final int CACHE_LINE_LENGTH = 16;
 
   /** Free cells of up to this total length start no compaction. */
-  private static final int MIN_COMPACTED_LENGTH = 32 * PAGE_LENGTH;
+  private static final int MIN_COMPACTED_LENGTH = 16 * PAGE_LENGTH;
 
   private static final int COMPACTED_SLOTS_PER_CHANGE = 32;
 
