@@ -24,6 +24,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [leader-succession](leader-succession.md): the best-placed candidate wins, and a transfer refuses no request.
 - [unconfirmed-quorums](unconfirmed-quorums.md): the first rule for counting rebooted controllers lost writes with an even number of members.
 - [lease-clocks](lease-clocks.md): a wall clock may shorten the holder's lease, but never the leader's wait.
+- [clocks](clocks.md): every use of the wall clock, and the durations that must not follow its steps.
 - [stalled-disks](stalled-disks.md): heartbeats hide a hung disk, so the leader measures durable progress.
 - [slow-hosts](slow-hosts.md): round trips between consensus threads identify a slow host, which then only votes.
 - [peer-transport](peer-transport.md): each thread has its own connection to every peer.

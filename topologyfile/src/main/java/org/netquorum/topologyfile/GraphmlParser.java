@@ -169,7 +169,8 @@ final class GraphmlParser {
             .filter(key -> key.defaultValue() != null)
             .filter(key -> key.domain().equals(domain) || key.domain().equals("all"))
             .filter(key -> !statedNames.contains(key.name()))
-            .filter(key -> LinkValues.findStandardKey(key.name()) == null || !element.hasValue(key.name()))
+            .filter(key ->
+                LinkValues.findStandardKey(key.name()) == null || !element.hasValue(key.name()))
             .toList();
     for (Key key : defaultedKeys) {
       element.addValue(key.name(), key.defaultValue(), key.isNumeric());

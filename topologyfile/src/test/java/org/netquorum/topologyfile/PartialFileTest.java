@@ -71,7 +71,8 @@ class PartialFileTest {
         <graph><node id='a'/><node id='b'/>
         <edge source='a' target='b'><data key='risk_groups.1'>duct</data></edge></graph></graphml>
         """;
-    assertEquals(List.of("duct", "site"), readFile("t.graphml", graphml).getLinks(0).getRiskGroupsList());
+    assertEquals(
+        List.of("duct", "site"), readFile("t.graphml", graphml).getLinks(0).getRiskGroupsList());
   }
 
   /** WRONG-753. */
