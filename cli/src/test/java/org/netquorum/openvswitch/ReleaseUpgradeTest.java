@@ -100,9 +100,12 @@ class ReleaseUpgradeTest {
     stopControllers();
     launcher = NEW_LAUNCHER;
     startControllers();
-    runSuccessfully("finalize-upgrade --timeout 120");
     waitUntil(this::listPerHopRules, List::isEmpty);
     waitForFrames(5);
+    assertEquals(foreignRules, listForeignRules());
+
+    runSuccessfully("finalize-upgrade");
+    waitForFrames(2);
     assertEquals(foreignRules, listForeignRules());
 
     runSuccessfully("move-foreign-rules --all");

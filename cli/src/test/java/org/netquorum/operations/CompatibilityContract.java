@@ -107,10 +107,10 @@ abstract class CompatibilityContract {
         assertTokensMatch(id);
       }
     }
-    cluster.runCommand("c1", token, "finalize-upgrade").assertSuccess();
     sendRetries();
     assertContentsMatch("c1");
     assertOperationsSucceed(MEMBER_IDS);
+    cluster.runCommand("c1", token, "finalize-upgrade").assertSuccess();
     assertEquals(installedFiles, readFilesKeptByADowngrade());
   }
 
