@@ -15,3 +15,6 @@
 | A restoration or another move | Had the bug; it keeps the form now |
 | A new path, and one that 0.4.0 has converted, on a link of 9004 | Fixed: one label |
 | Two tags on a link of 1512 to 1515 | Fixed: no conversion |
+
+**What remains.** An independent model tester of the data plane raised a link from 1530 to 9004 without a carrier loss. A reservation made 75 s later was `INSTALLED`, and delivered 0 of 50 packets of 9,000 bytes, since `PortProber.isMtuFinal` ends the measurements at a sufficient MTU.
+Expected failure: `LinkProbeTest.mtuThatIsRaisedWithoutACarrierLossIsNotMeasured`.

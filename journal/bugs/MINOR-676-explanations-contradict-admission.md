@@ -18,3 +18,6 @@
 | `simulate` with victims or releases at unreachable sources | Counted them as free; fixed |
 | The wait for unconfirmed releases | Had its own requirement, without the standby path; fixed |
 | The figure beside victims that cannot confirm, or more than 1,024 | Still approximate |
+
+**What remains,** noted during the fix. The figure comes from the bookings, which do not show that a victim cannot confirm. Beside such a victim of 40 Mbit/s, a refusal states 100 although only 60 are admitted.
+Expected failure: `PreemptionPlanningTest.refusalCountsTheBandwidthOfAVictimThatCannotConfirm`.

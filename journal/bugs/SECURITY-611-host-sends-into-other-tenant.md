@@ -30,3 +30,5 @@ The port rules are booked while the switch has any portless reservation.
 - A change of endpoints reaches the switch shortly after its reply, not before.
 - One bit serves all tenants. A tenant that lost the whole switch but kept a port loses that port in its old portless reservations, if another tenant has a port there.
 - Another writer's rule that forwards a restricted port's IPv4 packets to another switch makes them that switch's traffic.
+  An independent model tester of the data plane showed it on Open vSwitch: with `NORMAL` in the handoff table, 50 of 50 packets crossed another tenant's portless reservation at the neighbor, whose rule matches link ports too.
+  Expected failure: `HostIsolationTest.foreignRuleForwardsARestrictedPortIntoAReservationOfTheNeighbor`.

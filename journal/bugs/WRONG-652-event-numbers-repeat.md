@@ -9,3 +9,6 @@
 **Other places.** The function also advances revisions, watch positions, the inventory's revision, gates, labels and epochs. Page tokens of events hold a number, so an old one continues with the new events.
 
 **Test.** `HistoryBreakTest.noIdentifierOfTheLostHistoryIsIssuedAgain`. **Cost.** Longer deltas in one page of each ring.
+
+**What remains.** An independent model tester of recoveries put back a directory from before `finalize-upgrade`. That returns the cluster to version 4, which skips no event numbers, so 3 and 4 were issued again, and a second write with one `expected_revision` succeeded.
+Expected failure, for the event numbers: `ReturnBeforeFinalizationTest.directoriesFromBeforeTheFinalizationRepeatEventNumbers`.

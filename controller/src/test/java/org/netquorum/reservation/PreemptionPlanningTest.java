@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.io.IOException;
 import java.util.List;
@@ -368,6 +369,24 @@ class PreemptionPlanningTest {
         cluster.assertRefused(
             Reason.NO_CAPACITY, submitReserve("gold", "ab", 100, createOptions(0), 1000, true));
     assertFalse(error.getMessage().contains("fits now"), error.getMessage());
+  }
+
+  @Test
+  void refusalCountsTheBandwidthOfAVictimThatCannotConfirm() {
+    startCluster("x a 100 10", "a b 100 10");
+    reservePath("stuck", "xb", 40, 7, 1000);
+    reservePath("bulk", "ab", 30, 7, 1000);
+    stopAnswers("x");
+    cluster.await(submitReserve("gold", "ab", 60, createOptions(0), 1000, true));
+    cluster.assertRefused(
+        Reason.NO_CAPACITY, submitReserve("gold", "ab", 61, createOptions(0), 1000, true));
+    ApiException error =
+        cluster.assertRefused(
+            Reason.NO_CAPACITY, submitReserve("gold", "ab", 200, createOptions(0), 1000, true));
+    expectFailure(
+        "MINOR-676",
+        "expected: <60> but was: <100>",
+        () -> assertEquals(60, error.getDetails().getMaxBandwidthMbps()));
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.netquorum.backup.InitialState;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.consensus.ConsensusOptions;
+import org.netquorum.consensus.StateMachine.Snapshot;
 import org.netquorum.consensus.election.ClusterBootstrap;
 import org.netquorum.consensus.log.HostRecords;
 import org.netquorum.consensus.log.LogStorage;
@@ -219,16 +220,21 @@ public final class ControllerHost {
 
   /** Does what {@code netquorum init} does, which takes simulated time. */
   void initializeDisk(List<Member> founders) {
+    initializeDisk(
+        founders, VersionRange.SUPPORTED.max(), new ReservationStateMachine(id).captureSnapshot());
+  }
+
+  /** The header of {@code reservations} must state {@code clusterVersion}. */
+  void initializeDisk(List<Member> founders, int clusterVersion, Snapshot reservations) {
     Boot initializer = new Boot();
     ClusterBootstrap.storeFirstSnapshot(
         initializer.openLogStorage(initializer.apiThread),
         founders,
         "secret",
-        VersionRange.SUPPORTED.max(),
+        clusterVersion,
         1,
         List.of(
-            new ReservationStateMachine(id).captureSnapshot(),
-            OwnershipStateMachine.createEmptySnapshot(0, MeterIds.DEFAULT_FIRST_ID)),
+            reservations, OwnershipStateMachine.createEmptySnapshot(0, MeterIds.DEFAULT_FIRST_ID)),
         initializer.process::kill);
     waitUntilInitialized(initializer);
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.api.LinkStatus.Verification.MISCABLED;
 import static org.netquorum.api.LinkStatus.Verification.SUSPECT;
 import static org.netquorum.api.LinkStatus.Verification.VERIFIED;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -129,6 +130,20 @@ class LinkProbeTest {
     assertEquals(List.of(VERIFIED, VERIFIED, VERIFIED), listVerifications());
     assertEquals(reservation.getRevision(), getReservation().getRevision());
     assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
+  }
+
+  @Test
+  void mtuThatIsRaisedWithoutACarrierLossIsNotMeasured() {
+    cabling.setMtu(new PortId(0, 1), 1530);
+    startVerifiedNetwork();
+    deployment.getEvents().runFor(10_000);
+    cabling.setMtu(new PortId(0, 1), 9004);
+    deployment.getEvents().runFor(2 * PERIOD_MILLIS);
+    PacketTrace trace = dataPlane.tracePacket(reservePath(100_000));
+    expectFailure(
+        "LOSS-640",
+        "expected: <2> but was: <3>",
+        () -> assertEquals(2, trace.pathRules().size(), "rules of a path with one label"));
   }
 
   /** WRONG-641. */

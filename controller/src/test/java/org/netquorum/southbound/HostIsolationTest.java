@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -15,11 +16,15 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.model.VersionRange;
+import org.netquorum.southbound.openflow.Action;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.switchmodel.Field;
+import org.netquorum.switchmodel.Forwarding;
 import org.netquorum.switchmodel.Lookup;
 import org.netquorum.switchmodel.Packet;
 
@@ -116,6 +121,31 @@ class HostIsolationTest {
   }
 
   @Test
+  void foreignRuleForwardsARestrictedPortIntoAReservationOfTheNeighbor() {
+    FakeSwitch neighbor = fixture.getSwitch(1);
+    neighbor.dialect = Dialect.OPEN_VSWITCH;
+    neighbor.restart();
+    restartAsOpenVSwitch();
+    source.restrictedPorts = OTHER_TENANT;
+    // With a portless reservation, the source has the rule that marks the restricted port.
+    reservePortless(/* isLabeled= */ true);
+    fixture.reserve(new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 1, 2);
+    fixture.events.runFor(2000);
+    assertEquals(1, countPortRules());
+    assertEquals("switch 2 port 10", traceIpv4Packet(1, OPEN_PORT));
+    assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT));
+
+    Instruction outputToNeighbor = new Instruction.ApplyActions(new Action.Output(2));
+    source.foreignRules.add(
+        new FlowRule(/* table= */ 100, 1, FlowMatch.ANY, 0, List.of(outputToNeighbor), 0, 0, 0));
+    fixture.events.runFor(2000);
+    expectFailure(
+        "SECURITY-611",
+        "but was: <switch 2 port 10>",
+        () -> assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT)));
+  }
+
+  @Test
   void tableWithoutBookedEntriesGetsNoFurtherRuleUntilItHasThem() {
     fixture.clusterVersion = VersionRange.FIRST_VERSION;
     restartAsOpenVSwitch();
@@ -156,6 +186,27 @@ class HostIsolationTest {
       packet.pushLabel(fixture.records.get(slot).bindingLabel());
     }
     return !source.tables.model.tracePacket(packet, Lookup.TABLES).outputs().isEmpty();
+  }
+
+  /** Returns the switch and port at which a packet to {@code ADDRESS} leaves the network. */
+  private String traceIpv4Packet(int firstSwitchIndex, int inPort) {
+    Packet packet =
+        new Packet().setField(Field.IN_PORT, inPort).setField(Field.IPV4_DESTINATION, ADDRESS);
+    int switchIndex = firstSwitchIndex;
+    for (int hop = 0; hop < DataPlaneFixture.SWITCH_COUNT; hop++) {
+      List<Forwarding.Output> outputs =
+          fixture.getSwitch(switchIndex).tables.model.tracePacket(packet, Lookup.TABLES).outputs();
+      if (outputs.isEmpty()) {
+        return "dropped";
+      }
+      int link = fixture.inventory.findLink(switchIndex, outputs.getFirst().port());
+      if (link < 0) {
+        return "switch %d port %d".formatted(switchIndex, outputs.getFirst().port());
+      }
+      switchIndex = fixture.inventory.getTarget(link);
+      packet = outputs.getFirst().packet().copyForPort(fixture.inventory.getTargetPort(link));
+    }
+    return "forwarding loop";
   }
 
   private boolean holdsAnyHostFilter() {

@@ -1,0 +1,112 @@
+package org.netquorum.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.EventServiceGrpc;
+import org.netquorum.api.FinalizeUpgradeRequest;
+import org.netquorum.api.ListEventsRequest;
+import org.netquorum.model.VersionRange;
+import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.SnapshotHeader;
+
+/** A cluster of version 5 returns to data directories of version 4. */
+class ReturnBeforeFinalizationTest extends ThreeRouteFixture {
+  @Test
+  void directoriesFromBeforeTheFinalizationRepeatEventNumbers() throws IOException {
+    startFirstVersionCluster();
+    reserve(createRequest("kept", 10, 100_000));
+    List<Runnable> imageRestorers = captureImages();
+    finalizeUpgrade();
+    long lostNumber = reserveAndReadEventNumber("lost");
+
+    returnToImages(imageRestorers);
+    finalizeUpgrade();
+    long number = reserveAndReadEventNumber("new");
+    expectFailure(
+        "WRONG-652",
+        "is issued again",
+        () -> assertTrue(number > lostNumber, "event number " + number + " is issued again"));
+  }
+
+  @Test
+  void directoriesFromAfterTheFinalizationRepeatNoEventNumber() throws IOException {
+    startFirstVersionCluster();
+    reserve(createRequest("kept", 10, 100_000));
+    finalizeUpgrade();
+    List<Runnable> imageRestorers = captureImages();
+    long lostNumber = reserveAndReadEventNumber("lost");
+
+    returnToImages(imageRestorers);
+    assertTrue(reserveAndReadEventNumber("new") > lostNumber);
+  }
+
+  private void startFirstVersionCluster() throws IOException {
+    ByteString.Output snapshot = ByteString.newOutput();
+    new ReservationStateMachine(1).captureSnapshot().writeTo(snapshot);
+    InputStream input = snapshot.toByteString().newInput();
+    SnapshotHeader header =
+        SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearClusterVersion().build();
+    ByteString body = ByteString.readFrom(input);
+
+    DeploymentSettings settings = DeploymentSettings.create(3, createTopology(2000).build());
+    deployment = new SimulatedDeployment(settings, new SplittableRandom(1));
+    deployment.getHosts().forEach(ControllerHost::cutPower);
+    for (ControllerHost host : deployment.getHosts()) {
+      host.wipeDisk();
+      host.deleteMembershipRecord();
+      host.setRecoveryTime(Instant.parse("2030-01-01T00:01:00Z"));
+      host.initializeDisk(
+          settings.createMembers(3),
+          VersionRange.FIRST_VERSION,
+          output -> {
+            header.writeDelimitedTo(output);
+            body.writeTo(output);
+          });
+    }
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.loadInventory();
+    for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
+      simulatedSwitch.setControllers(MEMBER_IDS);
+      simulatedSwitch.dialPeriodically();
+    }
+    deployment.getEvents().runFor(15_000);
+    assertEquals(VersionRange.FIRST_VERSION, deployment.readStatus(1).getClusterVersion());
+  }
+
+  private void finalizeUpgrade() {
+    call(
+        ClusterServiceGrpc.getFinalizeUpgradeMethod(), FinalizeUpgradeRequest.getDefaultInstance());
+    deployment.getEvents().runFor(1_000);
+    assertEquals(VersionRange.SECOND_VERSION, deployment.readStatus(1).getClusterVersion());
+  }
+
+  private List<Runnable> captureImages() {
+    deployment.getEvents().runFor(1_000);
+    return deployment.getHosts().stream().map(ControllerHost::captureImage).toList();
+  }
+
+  private void returnToImages(List<Runnable> imageRestorers) {
+    imageRestorers.forEach(Runnable::run);
+    deployment.getHosts().forEach(ControllerHost::deleteMembershipRecord);
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(15_000);
+  }
+
+  private long reserveAndReadEventNumber(String id) {
+    reserve(createRequest(id, 10, 100_000));
+    return call(EventServiceGrpc.getListEventsMethod(), ListEventsRequest.getDefaultInstance())
+        .getEventsList()
+        .getLast()
+        .getNumber();
+  }
+}
