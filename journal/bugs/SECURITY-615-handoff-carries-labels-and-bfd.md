@@ -18,3 +18,17 @@ An entry rule from 34901 to 34999 exempts a port. Only Open vSwitch gets them, s
 **Test.** `IsolationContract.handoffTableGetsNoFrameThatALinkWouldTakeForItsOwn` on both datapaths, and `HostIsolationTest`.
 
 **Cost.** Three entries. Without an entry rule, other writers lose BFD packets and frames with three tags, or with two under `vlan-limit=1`. The cached flows of handed-off IPv4 packets now depend on the protocol and on a prefix of the UDP port.
+
+## First fragments
+
+**Found by** an independent model tester of this fix: the same BFD packet with the IPv4 flag MF still took the link down.
+
+**Cause.** In the default fragment mode `normal`, the tables of Open vSwitch see the UDP port of every fragment as 0. The neighbor's BFD session sees the real one.
+
+**Fix (cluster version 5).** After each listing, the owner reads the mode, and replaces `normal` with `nx-match`. The mode `drop` stays.
+
+**Rejected.** A filter for all UDP fragments, or for those with the TTL 255 that BFD requires: it drops other writers' packets, and needs another entry.
+
+**Test.** `FragmentModeTest`, and a fragment in the test of `IsolationContract`.
+
+**Cost.** The mode belongs to the whole bridge, so other writers' rules also see the ports of first fragments. If another writer restores `normal`, that lasts until the next listing.

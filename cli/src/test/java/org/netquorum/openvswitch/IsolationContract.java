@@ -24,6 +24,8 @@ import org.netquorum.openvswitch.Testbed.FrameStream;
 
 /** No host reaches another customer or a link's own protocols, on each datapath. */
 abstract class IsolationContract extends ServiceContract {
+  private static final int FRAGMENT_FIELD_OFFSET = 20;
+  private static final short MORE_FRAGMENTS = 0x2000;
   private static final int UDP_DESTINATION_OFFSET = 36;
 
   IsolationContract(Datapath datapath) {
@@ -73,6 +75,9 @@ abstract class IsolationContract extends ServiceContract {
     ByteBuffer.wrap(fromBfdAddress).put(6, HexFormat.of().parseHex("002320000001"));
     assertDelivered("h4", createFrame(VLAN_7, VLAN_8));
     assertDropped(bfd);
+    byte[] firstFragment = bfd.clone();
+    ByteBuffer.wrap(firstFragment).putShort(FRAGMENT_FIELD_OFFSET, MORE_FRAGMENTS);
+    assertDropped(firstFragment);
     assertDropped(fromBfdAddress);
     for (String type : List.of("8100", "88a8")) {
       byte[] frame = encodeFrame("8100000081000000" + type + "0000" + "884700010140");

@@ -381,7 +381,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         case ControllerMessage.Request request -> answerRequest(frame.xid(), request);
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
-        case ControllerMessage.EchoReply _, ControllerMessage.SetControllerId _ -> {}
+        case ControllerMessage.EchoReply _, ControllerMessage.SetControllerId _, ControllerMessage.SetConfig _ -> {}
         case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
             when role == Role.SLAVE ->
             sendReply(frame.xid(), IS_SLAVE);
@@ -455,6 +455,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         case DISABLE_SLAVE_PORT_STATUS, ENABLE_SLAVE_PORT_STATUS ->
             asyncMasks.applySetAsync(SwitchTables.encodeMessage(request));
         case FEATURES -> sendReply(xid, new SwitchMessage.Features(index + 1, 0, 254));
+        case CONFIG -> sendReply(xid, new SwitchMessage.Config(0, 0));
         case BARRIER -> sendReply(xid, SwitchMessage.Signal.BARRIER_REPLY);
         case ECHO -> sendReply(xid, SwitchMessage.Signal.ECHO_REPLY);
         case PORTS -> {

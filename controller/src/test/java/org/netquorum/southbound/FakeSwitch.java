@@ -109,6 +109,7 @@ public final class FakeSwitch implements SwitchTables.Device {
   /** These two see no command for a static rule. */
   Predicate<Command> refusal = _ -> false;
 
+  SwitchMessage.Config config = new SwitchMessage.Config(0, 128);
   Runnable commandListener = () -> {};
   Predicate<Command> staticRefusal = _ -> false;
   private final DataPlaneFixture fixture;
@@ -370,6 +371,7 @@ public final class FakeSwitch implements SwitchTables.Device {
         case Request request -> answer(xid, request);
         case RoleRequest request -> changeRole(xid, request);
         case ControllerMessage.EchoReply _ -> {}
+        case ControllerMessage.SetConfig request -> config = request.config();
         case ControllerMessage.SetControllerId request -> controllerId = request.controllerId();
         case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
             when role == Role.SLAVE ->
@@ -452,6 +454,7 @@ public final class FakeSwitch implements SwitchTables.Device {
           }
         }
         case FEATURES -> reply(xid, new SwitchMessage.Features(index + 1, 0, 254));
+        case CONFIG -> reply(xid, config);
         case BARRIER -> reply(xid, Signal.BARRIER_REPLY);
         case ECHO -> {
           echoCount++;

@@ -123,6 +123,17 @@ public final class SwitchChannel {
     }
   }
 
+  /** Lets the rules of Open vSwitch match the ports of first fragments, unless it drops those. */
+  public void enableFragmentPorts() {
+    sendRequest(
+        Request.CONFIG,
+        reply -> {
+          if (reply instanceof SwitchMessage.Config config && config.hidesFragmentPorts()) {
+            sendNow(new ControllerMessage.SetConfig(config.withFragmentPorts()));
+          }
+        });
+  }
+
   public Pipeline getPipeline() {
     return Pipeline.forSwitch(dialect, tableCount, handoffTable);
   }

@@ -8,6 +8,7 @@ public sealed interface ControllerMessage {
     HELLO_FAILED,
     FEATURES,
     DESCRIPTION,
+    CONFIG,
     ECHO,
     BARRIER,
     PORTS,
@@ -37,6 +38,9 @@ public sealed interface ControllerMessage {
 
   /** Open vSwitch sends the connection only the packet-ins of actions with this id, at first 0. */
   record SetControllerId(int controllerId) implements ControllerMessage {}
+
+  /** Replaces the configuration that {@link Request#CONFIG} has read. */
+  record SetConfig(SwitchMessage.Config config) implements ControllerMessage {}
 
   /** Lists the rules of one page. */
   record ListRulePage(RulePage page) implements ControllerMessage {}

@@ -85,6 +85,8 @@ public final class MessageDecoder {
         case FEATURES_REPLY ->
             new SwitchMessage.Features(
                 frame.getLong(8), frame.getUnsignedByte(21), frame.getUnsignedByte(20));
+        case WireFormat.GET_CONFIG_REPLY ->
+            new SwitchMessage.Config(body.readUnsignedShort(), body.readUnsignedShort());
         case ROLE_REPLY ->
             new SwitchMessage.RoleReply(readRole(body), body.skipBytes(4).readLong());
         case PORT_STATUS -> {

@@ -107,6 +107,10 @@ public final class MessageEncoder {
             output.writeLong(NICIRA_SET_CONTROLLER_ID).writeZero(6).writeShort(controllerId);
             yield WireFormat.EXPERIMENTER;
           }
+          case ControllerMessage.SetConfig(SwitchMessage.Config config) -> {
+            output.writeShort(config.flags()).writeShort(config.missSendLength());
+            yield WireFormat.SET_CONFIG;
+          }
           case EchoReply reply -> {
             output.writeBytes(reply.data());
             yield ECHO_REPLY;
@@ -118,6 +122,7 @@ public final class MessageEncoder {
   private static int writeRequest(Request request, ByteBuf output) {
     return switch (request) {
       case FEATURES -> FEATURES_REQUEST;
+      case CONFIG -> WireFormat.GET_CONFIG_REQUEST;
       case ECHO -> ECHO_REQUEST;
       case BARRIER -> BARRIER_REQUEST;
       case HELLO -> {

@@ -29,6 +29,22 @@ public sealed interface SwitchMessage {
   /** The identity of the switch; {@code auxiliaryId} is 0 on a main connection. */
   record Features(long dpid, int auxiliaryId, int tableCount) implements SwitchMessage {}
 
+  /** The lowest bits of {@code flags} are the fragment mode of the whole switch. */
+  record Config(int flags, int missSendLength) implements SwitchMessage {
+    private static final int FRAGMENT_MODE_MASK = 3;
+    private static final int FRAGMENT_MODE_NX_MATCH = 3;
+
+    /** Returns whether the mode is {@code normal}, in which each fragment has the UDP port 0. */
+    public boolean hidesFragmentPorts() {
+      return (flags & FRAGMENT_MODE_MASK) == 0;
+    }
+
+    /** Returns the mode {@code nx-match} of Open vSwitch, in which a first fragment has ports. */
+    public Config withFragmentPorts() {
+      return new Config(flags | FRAGMENT_MODE_NX_MATCH, missSendLength);
+    }
+  }
+
   /** The meters of Open vSwitch have one band in the kernel datapath, and eight in userspace. */
   record MeterFeatures(int maxBandCount) implements SwitchMessage {
     public boolean isKernelDatapath() {

@@ -15,6 +15,9 @@ final class WireFormat {
   static final int EXPERIMENTER = 4;
   static final int FEATURES_REQUEST = 5;
   static final int FEATURES_REPLY = 6;
+  static final int GET_CONFIG_REQUEST = 7;
+  static final int GET_CONFIG_REPLY = 8;
+  static final int SET_CONFIG = 9;
   static final int PACKET_IN = 10;
   static final int FLOW_REMOVED = 11;
   static final int PORT_STATUS = 12;

@@ -10,6 +10,7 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.model.VersionRange;
+import org.netquorum.southbound.channel.SwitchChannel;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -27,6 +28,8 @@ final class HostIsolation {
   private final RuleTable table;
   private final int switchIndex;
   private final IsolationState state;
+  private final SwitchChannel channel;
+  private boolean isFragmentModeRequested;
   private int clusterVersion;
   private RestrictedPorts ports = RestrictedPorts.NONE;
   private boolean exceedsLimit;
@@ -38,7 +41,8 @@ final class HostIsolation {
   /** Whether an installed rule waits for a free entry, in which it gets its restricted key. */
   private boolean isConversionDeferred;
 
-  HostIsolation(RuleTable table, int switchIndex) {
+  HostIsolation(RuleTable table, int switchIndex, SwitchChannel channel) {
+    this.channel = channel;
     this.table = table;
     this.switchIndex = switchIndex;
     state = table.getContext().isolation();
@@ -114,6 +118,11 @@ final class HostIsolation {
     Inventory inventory = table.getContext().inventory().get();
     boolean isOpenVSwitch = pipeline.dialect() == Dialect.OPEN_VSWITCH;
     List<FlowRule> added = new ArrayList<>(isOpenVSwitch ? HOST_FILTERS : List.of());
+    if (isOpenVSwitch && !isFragmentModeRequested && permitsRule(/* isInstalled= */ true)) {
+      // The filter of BFD would miss a first fragment, which the session of a link accepts.
+      isFragmentModeRequested = true;
+      channel.enableFragmentPorts();
+    }
     if (needsPortRules) {
       ports.tenantsByPort().keySet().stream()
           .filter(port -> !isOpenVSwitch || TrafficMatch.isPortablePort(port))

@@ -381,7 +381,7 @@ public final class RuleTable {
             channel,
             pipeline,
             cache,
-            new HostIsolation(this, switchIndex),
+            new HostIsolation(this, switchIndex, channel),
             sentinels,
             new RevalidationTracker(cache),
             new MeterTable(this),
