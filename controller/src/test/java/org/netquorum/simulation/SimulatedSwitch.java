@@ -381,7 +381,9 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         case ControllerMessage.Request request -> answerRequest(frame.xid(), request);
         case RoleRequest request -> changeRole(frame.xid(), request);
         case ControllerMessage.Command command -> executeCommand(frame.xid(), command);
-        case ControllerMessage.EchoReply _, ControllerMessage.SetControllerId _, ControllerMessage.SetConfig _ -> {}
+        case ControllerMessage.EchoReply _,
+            ControllerMessage.SetControllerId _,
+            ControllerMessage.SetConfig _ -> {}
         case ControllerMessage.WriteMarker _, ControllerMessage.PacketOut _
             when role == Role.SLAVE ->
             sendReply(frame.xid(), IS_SLAVE);
