@@ -344,6 +344,61 @@ class PreemptionPlanningTest {
     cluster.await(submitEdit("gold", 60, DemandEdit.NONE));
   }
 
+  // WRONG-773
+
+  @Test
+  void lossOfADrainedLinkListsTheVictimOfAnUnprotectedReservation() {
+    startCluster("a b 100 10", "a b 100 20", "a b 100 30");
+    reserveProtected("gold", 80);
+    reservePath("bystander", "ab", 80, 4, 1000);
+    setDrained(2, true);
+    assertEquals(List.of(), listDownIds());
+    assertNull(getRecord("gold").getStandbyPath());
+    assertLossOfLinkListsBystander(2);
+  }
+
+  // WRONG-774
+
+  @Test
+  void lossOfALinkListsTheVictimOfADownReservation() {
+    startCluster("a b 100 10", "a x 100 10", "x b 100 10", "c x 100 10", "d e 100 10");
+    reservePath("waiting", "cb", 80, 3, 20);
+    reserveProtected("gold", 80);
+    reservePath("bystander", "cx", 80, 7, 1000);
+    assertEquals(List.of("waiting"), listDownIds());
+    assertEquals(FailureImpact.getDefaultInstance(), simulateLinkFailure("d", 5));
+    assertLossOfLinkListsBystander(2);
+    assertEquals(Phase.ACTIVE, getRecord("waiting").phase());
+  }
+
+  /** Simulates the failure of the link at {@code port} of switch a, and then removes it. */
+  private void assertLossOfLinkListsBystander(int port) {
+    List<String> expectedIds = List.of("bystander");
+    FailureImpact simulated = simulateLinkFailure("a", port);
+    assertEquals(expectedIds, simulated.getDownIdsList());
+    assertEquals(List.of(), simulated.getMovedIdsList());
+    var expectedImpact = new ChangeImpact(List.of(), 0, expectedIds, 1);
+    assertEquals(expectedImpact, cluster.await(removeLink(port, false, true)).impact());
+    ApiException error = cluster.assertRefused(Reason.NO_CAPACITY, removeLink(port, false, false));
+    assertEquals(expectedIds, error.getDetails().getDownIdsList());
+    assertEquals(expectedImpact, cluster.await(removeLink(port, true, false)).impact());
+    cluster.advanceMillis(12_000);
+    assertEquals(expectedIds, listDownIds());
+  }
+
+  // OUTAGE-775
+
+  @Test
+  void pathOnASuspectLinkPreemptsBesideADrainedRoute() {
+    startCluster(THREE_ROUTES);
+    reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("bulk", "cb", 100, 7, 20);
+    setDrained(4, true);
+    cluster.setLinkState(0, LinkState.SUSPECT);
+    assertEquals(List.of("bulk"), listDownIds());
+    assertArrayEquals(new int[] {2, 4}, getRecord("gold").getCurrentPath().links());
+  }
+
   // MINOR-676
 
   @Test
@@ -595,7 +650,11 @@ class PreemptionPlanningTest {
   }
 
   private FailureImpact simulateFirstLinkFailure() {
-    var scenario = FailureScenario.newBuilder().setSwitch("a").setPort(1).build();
+    return simulateLinkFailure("a", 1);
+  }
+
+  private FailureImpact simulateLinkFailure(String switchId, int port) {
+    var scenario = FailureScenario.newBuilder().setSwitch(switchId).setPort(port).build();
     return cluster.await(
         cluster
             .replicas

@@ -15,9 +15,11 @@ import org.netquorum.api.Reason;
 import org.netquorum.model.DemandOptions;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.PathVersion;
+import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.admission.PreemptionPlanner.Eviction;
 import org.netquorum.reservation.admission.PreemptionPlanner.Shortage;
 import org.netquorum.reservation.admission.PreemptionPlanner.Winner;
@@ -61,7 +63,10 @@ public final class FailureSimulator {
 
   private final BitSet downSlots = new BitSet();
 
-  /** The protected records that have lost a path. */
+  /** The records that were {@code DOWN} before. The result omits them, but has their victims. */
+  private final BitSet initialDownSlots = new BitSet();
+
+  /** The protected records that lack a standby path. */
   private final BitSet unprotectedSlots = new BitSet();
 
   /**
@@ -98,6 +103,7 @@ public final class FailureSimulator {
    * DOWN} in the copy.
    */
   public BitSet simulateFailure(BitSet directedLinks) {
+    addWaitingRecords();
     for (int slot : findSlotsOnLinks(directedLinks)) {
       if (Arrays.stream(Routes.getStandbyLinks(getRecord(slot))).anyMatch(directedLinks::get)) {
         retireStandby(getRecord(slot));
@@ -113,7 +119,11 @@ public final class FailureSimulator {
    */
   public BitSet simulateAfterChange(BitSet degradedLinks, List<ReservationRecord> brokenRecords) {
     int[] slots = findSlotsOnLinks(degradedLinks);
-    if (brokenRecords.isEmpty() && Arrays.stream(slots).noneMatch(this::mayPreemptForStandby)) {
+    addWaitingRecords();
+    if (brokenRecords.isEmpty()
+        && downSlots.isEmpty()
+        && unprotectedSlots.isEmpty()
+        && Arrays.stream(slots).noneMatch(this::mayPreemptForStandby)) {
       return affectedSlots;
     }
     for (int slot : slots) {
@@ -131,6 +141,27 @@ public final class FailureSimulator {
       }
     }
     return restoreRecords(brokenRecords);
+  }
+
+  /**
+   * Adds the records that already lack a path or a standby path and may preempt for it. Restoration
+   * retries them, and the loss of a link can free their route or end their wait for a drain.
+   */
+  private void addWaitingRecords() {
+    int lowestPriority = DemandOptions.LOWEST_PRIORITY;
+    while (lowestPriority > 0 && !state.getBookings().isPriorityInUse(lowestPriority)) {
+      lowestPriority--;
+    }
+    boolean standbyPathsPreempt = state.getClusterVersion() >= VersionRange.SECOND_VERSION;
+    ReservationIndex index = state.getIndex();
+    for (int slot = 0; slot < state.getSlotLimit(); slot++) {
+      boolean isDown = index.hasState(slot, ReservationIndex.State.DOWN);
+      if ((isDown || (standbyPathsPreempt && index.lacksStandby(slot)))
+          && Objects.requireNonNull(state.viewRecord(slot)).getPriority() < lowestPriority) {
+        (isDown ? initialDownSlots : unprotectedSlots).set(slot);
+      }
+    }
+    downSlots.or(initialDownSlots);
   }
 
   private boolean mayPreemptForStandby(int slot) {
@@ -169,6 +200,7 @@ public final class FailureSimulator {
         }
       }
     }
+    affectedSlots.andNot(initialDownSlots);
     return affectedSlots;
   }
 

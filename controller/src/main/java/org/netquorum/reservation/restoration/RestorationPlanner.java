@@ -167,7 +167,8 @@ final class RestorationPlanner {
   /** The leader refuses a route across a drain, so this spares it the proposal. */
   private boolean mayPreemptForStandby(LinkBookings bookings, ReservationRecord record) {
     PathRequirement path = PathRequirement.ofProtection(record);
-    if (record.getStandbyPath() != null || !fitsAfterPreemption(bookings, record, path)) {
+    if (record.getStandbyPath() != null
+        || !fitsAfterPreemption(bookings, record, path, /* isRestoration= */ true)) {
       return false;
     }
     PreemptiveSearch.Result found =
@@ -182,14 +183,17 @@ final class RestorationPlanner {
 
   /** Only selects the changes to propose. The leader plans and checks the preemption. */
   private boolean fitsAfterPreemption(
-      LinkBookings bookings, ReservationRecord record, PathRequirement path) {
+      LinkBookings bookings,
+      ReservationRecord record,
+      PathRequirement path,
+      boolean isRestoration) {
     return PreemptiveSearch.mayHaveVictims(bookings, path)
         && SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) == null
         && planner.findFreshRoute(
                 bookings,
                 path,
                 link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1),
-                /* isRestoration= */ true)
+                isRestoration)
             != null;
   }
 
@@ -215,13 +219,35 @@ final class RestorationPlanner {
               : DownReason.NO_CAPACITY,
           restoration.excludedFull()
               && fitsAfterPreemption(
-                  bookings, record, PathRequirement.ofMove(record, record.bandwidthMbps())));
+                  bookings,
+                  record,
+                  PathRequirement.ofMove(record, record.bandwidthMbps()),
+                  /* isRestoration= */ true));
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();
     for (int hop = 0; hop < route.getLinksCount(); hop++) {
       contendedMbps.addTo(route.getLinks(hop), record.bandwidthMbps() * controllerCount);
     }
-    return new Plan(record, candidates, isRetry && restoration.excludedFull());
+    return new Plan(
+        record,
+        candidates,
+        isRetry && restoration.excludedFull(),
+        IntList.of(),
+        DownReason.NO_CAPACITY,
+        isRetry && mayPreemptOutsideDrains(bookings, record, candidates));
+  }
+
+  /** A path on a suspect link may enter no drain, so such candidates do not spare a victim. */
+  private boolean mayPreemptOutsideDrains(
+      LinkBookings bookings, ReservationRecord record, List<Route> candidates) {
+    return record.phase() == Phase.ACTIVE
+        && candidates.stream()
+            .allMatch(route -> Routes.entersDrain(bookings.getInventory(), record, List.of(route)))
+        && fitsAfterPreemption(
+            bookings,
+            record,
+            PathRequirement.ofMove(record, record.bandwidthMbps()),
+            /* isRestoration= */ false);
   }
 }
