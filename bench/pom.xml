@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.netquorum</groupId>
     <artifactId>netquorum-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1-SNAPSHOT</version>
   </parent>
   <artifactId>netquorum-bench</artifactId>
 

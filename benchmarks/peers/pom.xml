@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.netquorum</groupId>
   <artifactId>netquorum-peers</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1-SNAPSHOT</version>
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
