@@ -13,7 +13,10 @@ In a private table the probe's rules match metadata that no packet has. Nothing 
 
 **Test.** `TableLimitTest.limitLastsWhileOnlyAPrivateTableIsFull`, for the pop and the label table, with a takeover.
 
-**Cost.** An inherited limit that has been lifted ends two probes later, which is 6 s or more. One full table limits the whole switch.
+**Failed attempt.** At first each of the three probes waited for the usual pause of 3 s. A lifted limit then refused reserves for 6 s longer, which the whole-controller simulation reported as wrong refusals.
+The next table is now probed once the last probe's rules are deleted (`newOwnerProbesAllTablesOfALiftedLimitWithoutPauses`).
+
+**Cost.** An inherited limit that has been lifted takes three probes instead of one. One full table limits the whole switch.
 
 **Other places.** The refusal of a rule for another reason is also tested in its table. `max_rules` is one number for all tables; that is safe if it is the smallest limit, as the manual now says.
 If two tables are full and only the one that refused last gets room, the other is learned by one more refusal.

@@ -244,6 +244,22 @@ class TableLimitTest {
   }
 
   @Test
+  void newOwnerProbesAllTablesOfALiftedLimitWithoutPauses() {
+    limitTable(TableKind.RULES, 5);
+    List<Integer> slots = reservePaths(TableKind.RULES, 6);
+    fixture.events.runFor(200);
+    slots.forEach(slot -> fixture.deactivate(slot, Phase.RELEASED));
+    fixture.events.runFor(5000);
+    assertEquals(countEntries(TableKind.RULES, 5), fixture.getLearnedLimit(0, TableKind.RULES));
+
+    fixture.assignOwner(0, 2);
+    limitTable(TableKind.RULES, 100);
+    fixture.events.runFor(2500);
+    assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES));
+    fixture.invariants.checkConverged();
+  }
+
+  @Test
   void lostReportOfALimitIsRepeated() {
     limitTable(TableKind.RULES, 1);
     fixture.messageLoss = () -> true;

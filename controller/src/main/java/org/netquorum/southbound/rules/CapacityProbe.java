@@ -101,6 +101,10 @@ final class CapacityProbe {
     }
   }
 
+  boolean hasInstalledRules() {
+    return entries.stream().anyMatch(ProbeEntry::hasInstalledRule);
+  }
+
   /** Frees the entries, and reports the result so far. */
   void finish() {
     for (ProbeEntry entry : entries) {

@@ -51,6 +51,9 @@ final class TableLimit {
   private long probePauseNanos = MIN_PROBE_PAUSE_NANOS;
   private @Nullable CapacityProbe probe;
 
+  /** The last probe, if it passed. That of the next table starts once its rules are deleted. */
+  private @Nullable CapacityProbe passedProbe;
+
   TableLimit(OwnedSwitchState owned, TableKind kind, Reconciler reconciler) {
     this.owned = owned;
     this.kind = kind;
@@ -115,13 +118,15 @@ final class TableLimit {
     boolean hasCondition = owned.hasCondition(getCondition());
     if ((learned != NO_LIMIT || hasCondition)
         && probe == null
-        && nowNanos - probeEndNanos >= (hasCondition ? MIN_PROBE_PAUSE_NANOS : probePauseNanos)
+        && (nowNanos - probeEndNanos >= (hasCondition ? MIN_PROBE_PAUSE_NANOS : probePauseNanos)
+            || (passedProbe != null && !passedProbe.hasInstalledRules()))
         && !reconciler.getRefusals().hasRetriedRefusal(getCondition())) {
       startProbe(nowNanos);
     }
   }
 
   private void startProbe(long startNanos) {
+    passedProbe = null;
     int probedLimit = learned;
     long distance = learned + 1L - reconciler.getOccupancy(kind).getInstalledCount();
     boolean reachesLimit = learned < declared && distance <= MAX_PROBE_COUNT;
@@ -148,12 +153,14 @@ final class TableLimit {
             PROBE_TIME_DIVISOR * (probeEndNanos - startNanos),
             MIN_PROBE_PAUSE_NANOS,
             MAX_PROBE_PAUSE_NANOS);
+    CapacityProbe finished = probe;
     probe = null;
     if (acceptedCount > 0 && !reconciler.getRefusals().hasRefusal(getCondition())) {
       owned.clearCondition(getCondition());
     }
     if (learned > probedLimit) {
       untestedTables = untestedTables.subList(1, untestedTables.size());
+      passedProbe = untestedTables.isEmpty() ? null : finished;
       learn(untestedTables.isEmpty() ? NO_LIMIT : probedLimit);
     }
   }
