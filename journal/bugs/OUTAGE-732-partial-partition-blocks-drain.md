@@ -15,5 +15,5 @@
 
 **Test.** `PendingMoveTest.drainEndsInAPartialPartition`.
 
-**Cost.** A pass over the owners after they change, and up to twice the searches for missing standby paths. Controllers without a switch make no planned moves.
-During a rolling upgrade, the two releases' shares differ unless every live controller owns a switch, so a drain can wait for the end of the upgrade.
+**Cost.** A pass over the owners after they change, and up to twice the searches for missing standby paths. From cluster version 5, controllers without a switch make no planned moves.
+Below that version, each controller also takes the share that 0.4.0 gives it, for up to twice the searches of planned moves (OUTAGE-778). The fix holds once every owner is upgraded.

@@ -2,6 +2,7 @@ package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -101,6 +102,17 @@ class PendingMoveTest extends ThreeRouteFixture {
   @ValueSource(booleans = {false, true})
   void drainEndsInAPartialPartition(boolean cutsOffLeader) {
     startCluster();
+    assertDrainEndsInAPartialPartition(cutsOffLeader);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainEndsInAPartialPartitionBeforeTheFinalization(boolean cutsOffLeader) throws IOException {
+    startFirstVersionCluster();
+    assertDrainEndsInAPartialPartition(cutsOffLeader);
+  }
+
+  private void assertDrainEndsInAPartialPartition(boolean cutsOffLeader) {
     for (int index = 0; index < 6; index++) {
       reserve(createRequest("r" + index, 1, 10_000));
     }

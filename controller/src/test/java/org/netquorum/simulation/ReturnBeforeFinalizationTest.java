@@ -4,20 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.model.ExpectedFailures.expectFailure;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InputStream;
-import java.time.Instant;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.FinalizeUpgradeRequest;
 import org.netquorum.api.ListEventsRequest;
 import org.netquorum.model.VersionRange;
-import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.SnapshotHeader;
 
 /** A cluster of version 5 returns to data directories of version 4. */
 class ReturnBeforeFinalizationTest extends ThreeRouteFixture {
@@ -48,39 +42,6 @@ class ReturnBeforeFinalizationTest extends ThreeRouteFixture {
 
     returnToImages(imageRestorers);
     assertTrue(reserveAndReadEventNumber("new") > lostNumber);
-  }
-
-  private void startFirstVersionCluster() throws IOException {
-    ByteString.Output snapshot = ByteString.newOutput();
-    new ReservationStateMachine(1).captureSnapshot().writeTo(snapshot);
-    InputStream input = snapshot.toByteString().newInput();
-    SnapshotHeader header =
-        SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearClusterVersion().build();
-    ByteString body = ByteString.readFrom(input);
-
-    DeploymentSettings settings = DeploymentSettings.create(3, createTopology(2000).build());
-    deployment = new SimulatedDeployment(settings, new SplittableRandom(1));
-    deployment.getHosts().forEach(ControllerHost::cutPower);
-    for (ControllerHost host : deployment.getHosts()) {
-      host.wipeDisk();
-      host.deleteMembershipRecord();
-      host.setRecoveryTime(Instant.parse("2030-01-01T00:01:00Z"));
-      host.initializeDisk(
-          settings.createMembers(3),
-          VersionRange.FIRST_VERSION,
-          output -> {
-            header.writeDelimitedTo(output);
-            body.writeTo(output);
-          });
-    }
-    deployment.getHosts().forEach(ControllerHost::startProcess);
-    deployment.loadInventory();
-    for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
-      simulatedSwitch.setControllers(MEMBER_IDS);
-      simulatedSwitch.dialPeriodically();
-    }
-    deployment.getEvents().runFor(15_000);
-    assertEquals(VersionRange.FIRST_VERSION, deployment.readStatus(1).getClusterVersion());
   }
 
   private void finalizeUpgrade() {

@@ -20,6 +20,7 @@ import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.runtime.ClientId;
@@ -49,14 +50,20 @@ public final class FailureScanner implements ReservationTable.Listener {
   private static final double STALLED_RATIO = 0.9;
 
   /** The slots equal to {@code rank} modulo {@code count}. */
-  record Share(int rank, int count) {
-    /** Returns the first slot of this share that is at least {@code firstSlot}. */
-    int findNextSlot(int firstSlot) {
+  record Share(int rank, int count) implements SlotShare {
+    @Override
+    public int findNextSlot(int firstSlot) {
       return firstSlot + Math.floorMod(rank - firstSlot, count);
     }
 
-    boolean containsSlot(int slot) {
+    @Override
+    public boolean containsSlot(int slot) {
       return slot % count == rank;
+    }
+
+    @Override
+    public int estimateSlotCount(int slotCount) {
+      return Math.ceilDiv(slotCount, count);
     }
   }
 
@@ -142,9 +149,16 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   /**
    * Returns the share of the work that no other controller takes over, or null if there is none.
+   * Below cluster version 5, it includes the share among the live controllers, by which members of
+   * release 0.4.0 divide that work. Shares may overlap, since the leader refuses a move of a path
+   * that has changed since its search.
    */
-  @Nullable Share findPlannedShare() {
-    return ownerShare == null ? share : ownerShare.findShare(state.getInventory());
+  @Nullable SlotShare findPlannedShare() {
+    Share owned = ownerShare == null ? share : ownerShare.findShare(state.getInventory());
+    if (state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION) {
+      return owned;
+    }
+    return owned == null || owned.equals(share) ? share : new SlotShare.Union(owned, share);
   }
 
   int getLiveControllerCount() {
@@ -358,7 +372,7 @@ public final class FailureScanner implements ReservationTable.Listener {
       suspectedRecords.add(record);
       return;
     }
-    Share planned = findPlannedShare();
+    SlotShare planned = findPlannedShare();
     if (planned != null && planned.containsSlot(record.slot())) {
       sink.addAffected(record);
     }

@@ -81,7 +81,7 @@ final class Reoptimizer {
   private long seenChangeCount;
   private long seenSequence;
   private BitSet seenAvoidedSwitches = new BitSet();
-  private FailureScanner.@Nullable Share seenShare;
+  private @Nullable SlotShare seenShare;
 
   Reoptimizer(
       ReservationStateMachine state, PathHealth pathHealth, BooleanSupplier isMemoryNearlyFull) {
@@ -100,10 +100,7 @@ final class Reoptimizer {
    * the only ones if {@code share} is null. Call it at most once per {@link #PERIOD_NANOS}.
    */
   void selectSlots(
-      long nanos,
-      FailureScanner.@Nullable Share share,
-      int controllerCount,
-      IntConsumer onSelected) {
+      long nanos, @Nullable SlotShare share, int controllerCount, IntConsumer onSelected) {
     long decisionCount = state.getLastSequence() - seenSequence;
     boolean isLogBusy =
         (double) decisionCount * PERIOD_NANOS
@@ -147,7 +144,7 @@ final class Reoptimizer {
     }
   }
 
-  private void pollChanges(FailureScanner.@Nullable Share share) {
+  private void pollChanges(@Nullable SlotShare share) {
     Inventory inventory = state.getInventory();
     recentlyFailedLinks.pollFailures(nowNanos, inventory.getDirectedLinkCount() / 2);
     boolean isNewInput =
@@ -278,12 +275,12 @@ final class Reoptimizer {
   }
 
   /** Cycles through the records that have left their first path. */
-  private void selectDetours(FailureScanner.Share share, IntConsumer onSelected) {
+  private void selectDetours(SlotShare share, IntConsumer onSelected) {
     int slot = share.findNextSlot(nextDetourSlot < state.getSlotLimit() ? nextDetourSlot : 0);
     int endSlot = Math.min(state.getSlotLimit(), slot + DETOUR_SLOTS_PER_CALL * share.count());
     for (int resultCount = 0;
         slot < endSlot && resultCount < RESULTS_PER_CALL;
-        slot += share.count()) {
+        slot = share.findNextSlot(slot + 1)) {
       EncodedRecord record = state.getState().viewRecord(slot);
       if (record != null
           && record.getPhase() == Phase.ACTIVE

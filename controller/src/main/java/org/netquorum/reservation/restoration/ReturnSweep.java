@@ -54,11 +54,7 @@ final class ReturnSweep {
   }
 
   void selectSlots(
-      long nowNanos,
-      FailureScanner.Share share,
-      int slotLimit,
-      boolean isLogBusy,
-      IntConsumer onSelected) {
+      long nowNanos, SlotShare share, int slotLimit, boolean isLogBusy, IntConsumer onSelected) {
     if (nextSlot == NO_SWEEP) {
       visitsAllSlots = isRequested && nowNanos - dueNanos >= 0;
       if (pendingSlots.isEmpty()) {
@@ -73,7 +69,8 @@ final class ReturnSweep {
       nextSlot = 0;
       skippedCallCount = 0;
     }
-    int count = Math.max(MIN_SLOTS_PER_CALL, Math.ceilDiv(slotLimit, share.count() * CALL_COUNT));
+    int count =
+        Math.max(MIN_SLOTS_PER_CALL, Math.ceilDiv(share.estimateSlotCount(slotLimit), CALL_COUNT));
     if (isLogBusy && skippedCallCount < MAX_SKIPPED_CALL_COUNT) {
       skippedCallCount++;
       return;
@@ -83,7 +80,7 @@ final class ReturnSweep {
       count *= 2;
     }
     int slot = share.findNextSlot(nextSlot);
-    for (; slot < slotLimit && count > 0; slot += share.count(), count--) {
+    for (; slot < slotLimit && count > 0; slot = share.findNextSlot(slot + 1), count--) {
       if (visitsAllSlots || pendingSlots.get(slot)) {
         onSelected.accept(slot);
       }
