@@ -3,8 +3,12 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +102,75 @@ class RefusedRemovalTest {
     cluster.confirmsIngress = false;
     cluster.assertRefused(Reason.OUTCOME_UNKNOWN, removeDirectLink(false, false));
     assertEquals(4, cluster.getState().getInventory().getPresentLinkCount());
+  }
+
+  /** WRONG-776: one reservation without a detour disabled the rounds of the others. */
+  @Test
+  void forcedRemovalMovesTheOtherReservationsInRounds() {
+    reserveWithFewFreeMeters();
+    reserve("large", 600);
+    ChangeImpact predicted = cluster.await(removeDirectLink(true, true)).impact();
+    assertEquals(List.of("large"), predicted.downIds());
+    assertEquals(28, predicted.movedCount());
+    assertForcedChangeMatches(predicted, () -> removeDirectLink(true, false));
+  }
+
+  /** WRONG-776: cluster version 4 has no rounds, so restoration moves the rest after a DOWN. */
+  @Test
+  void forcedRemovalListsTheReservationsThatAreDownUntilAMeterIsFree() throws IOException {
+    reserveWithFewFreeMeters();
+    cluster.useFirstVersion();
+    ChangeImpact predicted = cluster.await(removeDirectLink(true, true)).impact();
+    assertEquals(List.of(4, 24), List.of(predicted.movedCount(), predicted.downCount()));
+    assertForcedChangeMatches(predicted, () -> removeDirectLink(true, false));
+    assertEquals(28, cluster.getBookedMbps(1));
+  }
+
+  /** WRONG-777: no round can use the capacity that the load itself adds. */
+  @Test
+  void dryRunPlansNoRoundThatNeedsTheChangedInventory() {
+    reserveWithFewFreeMeters();
+    cluster.await(cluster.reserve(2, "filler", "c", "b", 500));
+    Topology topology =
+        ScriptedCluster.createTopology("a b 1000 1001", "a c 500 20", "c b 1000 20");
+    for (boolean isDryRun : List.of(true, false)) {
+      var reply = cluster.loadTopology(topology.toBuilder().setDryRun(isDryRun).build());
+      assertEquals(
+          24, cluster.assertRefused(Reason.NO_CAPACITY, reply).getDetails().getDownCount());
+    }
+    Topology forced = topology.toBuilder().setForce(true).build();
+    ChangeImpact predicted =
+        cluster.await(cluster.loadTopology(forced.toBuilder().setDryRun(true).build())).impact();
+    assertForcedChangeMatches(predicted, () -> cluster.loadTopology(forced));
+  }
+
+  @Test
+  void raisedDelayMovesPathsInRoundsIfTheOldInventoryHasTheirDetours() {
+    reserveWithFewFreeMeters();
+    Topology slow = ScriptedCluster.createTopology("a b 1000 1001");
+    ChangeImpact predicted =
+        cluster.await(cluster.loadTopology(slow.toBuilder().setDryRun(true).build())).impact();
+    assertEquals(28, predicted.movedCount());
+    assertEquals(predicted, cluster.await(cluster.loadTopology(slow)).impact());
+  }
+
+  /** The ingresses confirm only every 200 ms, like a switch with a flow cache. */
+  private void assertForcedChangeMatches(
+      ChangeImpact predicted, Supplier<CompletableFuture<InventoryUpdate>> startChange) {
+    cluster.leaderRepairs = true;
+    var reply = startChange.get();
+    Set<String> downIds = new TreeSet<>();
+    for (int step = 0; step < 5000; step++) {
+      cluster.confirmsIngress = step % 200 >= 190;
+      cluster.advanceMillis(1);
+      cluster
+          .getState()
+          .copyRecords()
+          .filter(record -> record.phase() == Phase.DOWN)
+          .forEach(record -> downIds.add(record.id()));
+    }
+    assertEquals(predicted, cluster.await(reply).impact());
+    assertEquals(new TreeSet<>(predicted.downIds()), downIds);
   }
 
   private void reserveWithFewFreeMeters() {

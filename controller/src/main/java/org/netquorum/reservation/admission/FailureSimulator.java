@@ -28,6 +28,7 @@ import org.netquorum.reservation.state.MemoryBudget;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.Routes;
+import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Route;
 
 /**
@@ -62,6 +63,12 @@ public final class FailureSimulator {
   private final BitSet brokenSlots = new BitSet();
 
   private final BitSet downSlots = new BitSet();
+
+  /** The records that have been {@code DOWN} at some time, or may be until a move is confirmed. */
+  private final BitSet interruptedSlots = new BitSet();
+
+  /** The records that have preempted for a path. They stay active while they wait for victims. */
+  private final BitSet winnerSlots = new BitSet();
 
   /** The records that were {@code DOWN} before. The result omits them, but has their victims. */
   private final BitSet initialDownSlots = new BitSet();
@@ -126,6 +133,11 @@ public final class FailureSimulator {
         && Arrays.stream(slots).noneMatch(this::mayPreemptForStandby)) {
       return affectedSlots;
     }
+    // Restoration does not wait for the confirmations that are assumed below.
+    brokenRecords.stream()
+        .filter(record ->
+            SwitchShortage.findForMove(state.getBookings(), record, record.bandwidthMbps()) != null)
+        .forEach(record -> interruptedSlots.set(record.slot()));
     for (int slot : slots) {
       checkCancellation();
       ReservationRecord record = getRecord(slot);
@@ -140,7 +152,20 @@ public final class FailureSimulator {
         recordMove(record);
       }
     }
-    return restoreRecords(brokenRecords);
+    restoreRecords(brokenRecords);
+    brokenRecords.stream()
+        .mapToInt(ReservationRecord::slot)
+        .filter(slot -> !winnerSlots.get(slot))
+        .forEach(interruptedSlots::set);
+    return affectedSlots;
+  }
+
+  /**
+   * Returns the slots of the records that go {@code DOWN} in {@link #simulateAfterChange},
+   * including those that are restored later.
+   */
+  public BitSet getInterruptedSlots() {
+    return interruptedSlots;
   }
 
   /**
@@ -220,8 +245,11 @@ public final class FailureSimulator {
       affectedSlots.set(slot);
       ReservationRecord record = getRecord(slot);
       boolean isRestored =
-          tryMove(record, search.findRestorationRoutes(state.getBookings(), record))
-              || tryPreempt(slot, preemptions.createRestorationWinner(budget, record));
+          tryMove(record, search.findRestorationRoutes(state.getBookings(), record));
+      if (!isRestored && tryPreempt(slot, preemptions.createRestorationWinner(budget, record))) {
+        isRestored = true;
+        winnerSlots.set(slot);
+      }
       downSlots.set(slot, !isRestored);
       if (!isRestored) {
         markDown(slot, DownReason.NO_PATH);
@@ -330,6 +358,7 @@ public final class FailureSimulator {
           if (evicted.phase() == Phase.ACTIVE) {
             recordMove(victim);
           } else {
+            interruptedSlots.set(evicted.slot());
             enqueueRecord(evicted);
           }
         });
@@ -346,6 +375,7 @@ public final class FailureSimulator {
   }
 
   private void markDown(int slot, DownReason reason) {
+    interruptedSlots.set(slot);
     if (getRecord(slot).phase() == Phase.ACTIVE) {
       log.getWriter().addMarkDown(slot, reason);
       log.endDecision();

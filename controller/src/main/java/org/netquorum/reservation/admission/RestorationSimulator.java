@@ -163,6 +163,16 @@ public final class RestorationSimulator {
     return result;
   }
 
+  /** Makes {@code moves}, which another simulator planned, and returns whether all apply here. */
+  public boolean tryMoves(List<Move> moves) {
+    for (Move move : moves) {
+      if (!tryMove(Objects.requireNonNull(state.getRecord(move.record().slot())), move.route())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Moves {@code record} to {@code route} if that is valid and fits. */
   boolean tryMove(ReservationRecord record, Route route) {
     Outcome outcome =

@@ -16,6 +16,8 @@ import org.netquorum.reservation.admission.RestorationSimulator.RouteSource;
  * Tries to fit the detours that one greedy pass could not: in <em>rounds</em>, each of which starts
  * when the previous one is confirmed and has freed its second meters and old paths, and in other
  * orders. Exact packing is NP-hard, so a failure proves nothing.
+ *
+ * <p>All rounds but the last precede the change, so they must also apply to the old inventory.
  */
 final class DetourPacker {
   /** The headroom of a table lets a sixteenth of its paths move in each round. */
@@ -33,13 +35,21 @@ final class DetourPacker {
    */
   record Packing(RestorationSimulator simulator, Result result, int firstRoundCount) {}
 
+  private final RestorationSimulator unchanged;
   private final RestorationSimulator initial;
   private final Supplier<RouteSource> createRoutes;
   private final int maxRoundCount;
 
-  /** {@code initial} has applied the change and no move, and stays so. */
+  /**
+   * {@code unchanged} has the state before the change. {@code initial} has applied the change and
+   * no move. Both stay so.
+   */
   DetourPacker(
-      RestorationSimulator initial, Supplier<RouteSource> createRoutes, boolean mayUseRounds) {
+      RestorationSimulator unchanged,
+      RestorationSimulator initial,
+      Supplier<RouteSource> createRoutes,
+      boolean mayUseRounds) {
+    this.unchanged = unchanged;
     this.initial = initial;
     this.createRoutes = createRoutes;
     maxRoundCount = mayUseRounds ? MAX_ROUND_COUNT : 1;
@@ -67,15 +77,27 @@ final class DetourPacker {
 
   private Packing packInOrder(List<ReservationRecord> records) {
     RestorationSimulator simulator = initial.copy();
+    RestorationSimulator beforeChange = unchanged.copy();
     RouteSource routes = createRoutes.get();
     Result round = simulator.restoreRecords(records, routes);
     int firstRoundCount = round.moves().size();
     List<Move> moves = new ArrayList<>(round.moves());
     for (int roundCount = 1;
-        roundCount < maxRoundCount && !round.moves().isEmpty() && !round.downRecords().isEmpty();
+        roundCount < maxRoundCount
+            && !round.moves().isEmpty()
+            && !round.downRecords().isEmpty()
+            && beforeChange.tryMoves(round.moves());
         roundCount++) {
-      round.moves().forEach(move -> simulator.confirmRecord(move.record().slot()));
-      round = simulator.restoreRecords(round.downRecords(), routes);
+      // If the next round moves nothing, the change is decided with this one unconfirmed.
+      RestorationSimulator confirmed = simulator.copy();
+      for (Move move : round.moves()) {
+        confirmed.confirmRecord(move.record().slot());
+        beforeChange.confirmRecord(move.record().slot());
+      }
+      round = confirmed.restoreRecords(round.downRecords(), routes);
+      if (!round.moves().isEmpty()) {
+        simulator = confirmed;
+      }
       moves.addAll(round.moves());
     }
     return new Packing(simulator, new Result(moves, round.downRecords()), firstRoundCount);

@@ -12,6 +12,7 @@ import org.netquorum.api.Reason;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.admission.FailureSimulator;
 import org.netquorum.reservation.admission.RestorationSimulator;
 import org.netquorum.reservation.admission.RestorationSimulator.Move;
 import org.netquorum.reservation.admission.RestorationSimulator.Result;
@@ -115,6 +116,7 @@ final class DetourPlanner {
     }
     Inventory base = copy.getInventory();
     var simulator = new RestorationSimulator(copy, budget, planner::getVerifiedMtuBytes);
+    RestorationSimulator unchanged = simulator.copy();
     List<ReservationRecord> broken = simulator.applyChange(chunk);
     degradedLinks =
         RestorationSimulator.findDegradedLinks(base, simulator.getInventory()).stream()
@@ -130,13 +132,9 @@ final class DetourPlanner {
         };
     RestorationSimulator initial = simulator.copy();
     result = simulator.restoreRecords(broken, createRoutes.get());
-    if (lacksCapacity && uncertainId == null) {
-      DetourPacker.Packing packing =
-          new DetourPacker(initial, createRoutes, mayUseBatches).packDetours(broken);
-      // A refusal should name no reservation that a later round would move.
-      if (packing.result().downRecords().isEmpty() || !(isForced || isDryRun)) {
-        usePacking(packing);
-      }
+    if (lacksCapacity && (isForced || uncertainId == null)) {
+      usePacking(
+          new DetourPacker(unchanged, initial, createRoutes, mayUseBatches).packDetours(broken));
     }
     if (isForced || isDryRun || result.downRecords().isEmpty()) {
       simulateRestoration(changed, base, isForced);
@@ -160,12 +158,15 @@ final class DetourPlanner {
   }
 
   private void simulateRestoration(PathPlanner changed, Inventory base, boolean isForced) {
+    FailureSimulator simulator =
+        SimulatedBackgroundSearch.createSimulator(
+            changed.withCutCache(), copy, budget, isCancelled);
     BitSet slots =
-        SimulatedBackgroundSearch.createSimulator(changed.withCutCache(), copy, budget, isCancelled)
-            .simulateAfterChange(
-                RestorationSimulator.findDegradedLinks(base, copy.getInventory()),
-                result.downRecords());
-    RestorationImpact impact = RestorationImpact.resolveSlots(result, slots, copy);
+        simulator.simulateAfterChange(
+            RestorationSimulator.findDegradedLinks(base, copy.getInventory()),
+            result.downRecords());
+    RestorationImpact impact =
+        RestorationImpact.resolveSlots(result, slots, simulator.getInterruptedSlots(), copy);
     // A dry run must not look harmless if the change itself would be refused.
     if (isForced || result.downRecords().isEmpty() || !impact.downRecords().isEmpty()) {
       restorationImpact = impact;

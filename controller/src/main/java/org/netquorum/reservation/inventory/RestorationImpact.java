@@ -15,6 +15,7 @@ import org.netquorum.reservation.state.ReplicaState;
  * What restoration does after an inventory change and its detours. It may find a path for a
  * reservation that had no detour, and may preempt others for that or for a new standby path.
  *
+ * @param downRecords includes those that are restored after they were {@code DOWN}
  * @param addedMovedCount the difference from the count of the detours
  * @param addedDownCount the difference from the count of the reservations without a detour
  */
@@ -25,15 +26,20 @@ record RestorationImpact(
     int addedDownCount) {
   static final RestorationImpact NONE = new RestorationImpact(List.of(), List.of(), 0, 0);
 
-  /** {@code slots} are those that restoration has changed in {@code copy} after {@code detours}. */
+  /**
+   * {@code slots} are those that restoration has changed in {@code copy} after {@code detours}, and
+   * {@code interruptedSlots} has those that went {@code DOWN}.
+   */
   static RestorationImpact resolveSlots(
-      RestorationSimulator.Result detours, BitSet slots, ReplicaState copy) {
+      RestorationSimulator.Result detours,
+      BitSet slots,
+      BitSet interruptedSlots,
+      ReplicaState copy) {
     List<ReservationRecord> moved = new ArrayList<>();
     List<ReservationRecord> down = new ArrayList<>();
     slots.stream()
         .mapToObj(slot -> Objects.requireNonNull(copy.getRecord(slot)))
-        .forEach(record ->
-            (record.phase() == ReservationRecord.Phase.ACTIVE ? moved : down).add(record));
+        .forEach(record -> (interruptedSlots.get(record.slot()) ? down : moved).add(record));
     long movedAgainCount =
         detours.moves().stream().filter(move -> slots.get(move.record().slot())).count();
     return new RestorationImpact(
@@ -49,7 +55,10 @@ record RestorationImpact(
     List<String> downIds = mergeIds(impact.downIds(), downRecords, movedRecords);
     return new ChangeImpact(
         movedIds,
-        Math.max(movedIds.size(), impact.movedCount() + addedMovedCount),
+        // addedMovedCount ignores that a victim may have moved in an earlier round.
+        Math.max(impact.movedIds().size(), movedIds.size()) < RestorationSimulator.MAX_LISTED_COUNT
+            ? movedIds.size()
+            : Math.max(movedIds.size(), impact.movedCount() + addedMovedCount),
         downIds,
         Math.max(downIds.size(), impact.downCount() + addedDownCount),
         impact.releasedIds(),
