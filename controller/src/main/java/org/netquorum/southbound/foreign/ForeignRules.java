@@ -5,10 +5,12 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.RuleRelocation;
 import org.netquorum.southbound.probe.ProbeFrame;
@@ -21,6 +23,12 @@ import org.netquorum.southbound.probe.ProbeFrame;
  * above the MPLS drop rule.
  */
 public final class ForeignRules {
+  /** The filters that an entry rule can skip. None skips that of the BFD source address. */
+  private static final List<FlowRule> HOST_FILTERS =
+      IsolationRules.createHostFilters().stream()
+          .filter(filter -> filter.priority() == Pipeline.HOST_FILTER_PRIORITY)
+          .toList();
+
   private final Pipeline pipeline;
   private final List<FlowRule> rules;
 
@@ -119,19 +127,31 @@ public final class ForeignRules {
         .toList();
   }
 
-  /**
-   * Returns the copy of {@code rule} in the handoff table, and its MPLS entry rule if it has one.
-   */
+  /** Returns the copy of {@code rule} in the handoff table, and the entry rules that it needs. */
   List<FlowRule> createReplacements(FlowRule rule) {
-    FlowRule copy = RuleRelocation.createCopy(pipeline, rule);
-    if (!forwardsMpls(rule)) {
-      return List.of(copy);
+    List<FlowRule> replacements = new ArrayList<>();
+    replacements.add(RuleRelocation.createCopy(pipeline, rule));
+    if (forwardsMpls(rule)) {
+      FlowMatch match = rule.match().withEthType(FlowMatch.ANY_MPLS.ethType());
+      replacements.add(createEntryRule(rule, Pipeline.MPLS_ENTRY_PRIORITY, match));
     }
-    FlowMatch match = rule.match().withEthType(FlowMatch.ANY_MPLS.ethType());
-    FlowRule entry =
-        rule.withKey(new FlowKey(0, Pipeline.MPLS_ENTRY_PRIORITY, match))
-            .withInstructions(List.of(new Instruction.GotoTable(pipeline.handoffTable())));
-    return List.of(copy, entry);
+    if (bypassesHostFilter(rule)) {
+      replacements.add(createEntryRule(rule, Pipeline.FILTER_ENTRY_PRIORITY, rule.match()));
+    }
+    return replacements;
+  }
+
+  private FlowRule createEntryRule(FlowRule rule, int priority, FlowMatch match) {
+    return rule.withKey(new FlowKey(0, priority, match))
+        .withInstructions(List.of(new Instruction.GotoTable(pipeline.handoffTable())));
+  }
+
+  /** An upgrade may add the filters only later, so they count whether or not they are listed. */
+  boolean bypassesHostFilter(FlowRule rule) {
+    return pipeline.dialect() == Dialect.OPEN_VSWITCH
+        && !rule.isDropRule()
+        && rule.priority() >= Pipeline.HOST_FILTER_PRIORITY
+        && HOST_FILTERS.stream().anyMatch(filter -> rule.match().overlaps(filter.match()));
   }
 
   /** Returns whether a rule of table 0 names MPLS, or takes it from the drop rule by priority. */

@@ -9,9 +9,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowRule;
-import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.RuleRelocation;
 import org.netquorum.southbound.openflow.SwitchMessage.Group;
@@ -40,8 +38,6 @@ public record MovePlan(
     List<String> refusalReasons) {
   /** Bounds the time for which planning holds the switch thread. */
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
-
-  private static final List<FlowRule> HOST_FILTERS = IsolationRules.createHostFilters();
 
   /** {@code groups} may be empty if no rule uses a group. */
   public static MovePlan create(
@@ -102,22 +98,16 @@ public record MovePlan(
       return "is in a private table, and only rules of table 0 can be moved";
     }
     int inPort = rule.match().inPort();
-    if (foreign.forwardsMpls(rule) && (inPort == 0 || isLinkPort.test(inPort))) {
+    boolean mayMatchLink = inPort == 0 || isLinkPort.test(inPort);
+    if (foreign.forwardsMpls(rule) && mayMatchLink) {
       return "forwards MPLS, so its in_port must be a port that is not a link";
     }
-    if (bypassesHostFilter(pipeline, rule)) {
-      return "outranks a host filter, which would drop some of its packets after the move";
+    if (foreign.bypassesHostFilter(rule)
+        && (mayMatchLink || rule.priority() == Pipeline.FILTER_ENTRY_PRIORITY)) {
+      return "outranks a host filter, so its in_port must be a port that is not a link, and its priority must not be "
+          + Pipeline.FILTER_ENTRY_PRIORITY;
     }
     return RuleRelocation.findRefusalReason(pipeline, rule);
-  }
-
-  /** An upgrade may add the filters only later, so they count whether or not they are listed. */
-  private static boolean bypassesHostFilter(Pipeline pipeline, FlowRule rule) {
-    return pipeline.dialect() == Dialect.OPEN_VSWITCH
-        && !rule.isDropRule()
-        && HOST_FILTERS.stream()
-            .anyMatch(filter ->
-                rule.priority() >= filter.priority() && rule.match().overlaps(filter.match()));
   }
 
   private static @Nullable String findOverlap(

@@ -58,6 +58,8 @@ public record Pipeline(Dialect dialect, int handoffTable) {
 
   public static final int HOST_FILTER_PRIORITY = 34_900;
 
+  public static final int FILTER_ENTRY_PRIORITY = 34_950;
+
   public static final int SENTINEL_TIMEOUT_SECONDS = 1;
   private static final int SENTINEL_PRIORITY = 1;
   private static final long SENTINEL_METADATA = 0x4e51L << 48;

@@ -98,8 +98,8 @@ public final class RuleMove {
     part.rules().stream()
         .filter(rule -> !rule.isOwn() || rule.createdRevision() == 0)
         .forEach(listedRules::add);
-    // A move adds at most one entry rule per rule.
-    if (listedRules.size() > (hasStaticRules ? 2 : 1) * MAX_FOREIGN_RULE_COUNT) {
+    // A move adds at most two entry rules per rule.
+    if (listedRules.size() > (hasStaticRules ? 3 : 1) * MAX_FOREIGN_RULE_COUNT) {
       failListing(
           Reason.INVALID_ARGUMENT,
           "the switch has more than " + MAX_FOREIGN_RULE_COUNT + " rules of other writers");

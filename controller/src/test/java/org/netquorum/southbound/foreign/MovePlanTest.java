@@ -259,15 +259,23 @@ class MovePlanTest {
 
   /** LOSS-772. */
   @Test
-  void ruleWhosePacketsWouldChangeByAHostFilterOrItsExemptionIsRefused() {
+  void ruleAboveAHostFilterGetsAnEntryRuleOrIsRefused() {
     Pipeline openVSwitch = new Pipeline(Dialect.OPEN_VSWITCH, 100);
     FlowRule aboveFilters = createForeignRule(0, 36_000, 0, FlowMatch.ANY.withInPort(10));
-    assertTrue(
-        createPlan(openVSwitch, aboveFilters).refusalReasons().getFirst().contains("host filter"));
-    assertEquals(
-        List.of(), createPlan(openVSwitch, aboveFilters.withPriority(32_768)).refusalReasons());
     FlowRule exemption =
         aboveFilters.withPriority(34_950).withInstructions(List.of(new Instruction.GotoTable(100)));
+    MovePlan plan = createPlan(openVSwitch, aboveFilters);
+    assertEquals(List.of(), plan.refusalReasons());
+    assertEquals(List.of(exemption), plan.entryRules());
+    MovePlan lowPlan = createPlan(openVSwitch, aboveFilters.withPriority(32_768));
+    assertEquals(List.of(), lowPlan.refusalReasons());
+    assertEquals(List.of(), lowPlan.entryRules());
+    for (FlowRule refused :
+        List.of(
+            createForeignRule(0, 36_000, 0, FlowMatch.ANY), aboveFilters.withPriority(34_950))) {
+      assertTrue(
+          createPlan(openVSwitch, refused).refusalReasons().getFirst().contains("host filter"));
+    }
     assertRefused("entry rule", DEFAULT_RULE, exemption);
   }
 
