@@ -168,6 +168,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 ## Measurements
 
 - [figures-0.4.0](figures-0.4.0.md): every run behind the figures of the release.
+- [figures-after-isolation-fixes](figures-after-isolation-fixes.md): the standard run keeps its latencies after the first fixes of 0.4.1, but the start takes 29 s longer.
 - [figures-one-machine](figures-one-machine.md): throughput, failure scenarios and topology shapes on 32 cores.
 - [figures-wan](figures-wan.md): latency, restoration and failover with 48 controllers on separate machines.
 - [figures-interfaces](figures-interfaces.md): each feature through gRPC, HTTP and the CLI, and at ten times the size.
