@@ -105,6 +105,7 @@ public final class ControllerAssembly {
   private final NetworkView view;
   private final ReservationManager reservations;
   private final OwnershipManager ownership;
+  private final Admission admission;
   private final Southbound southbound;
   private final OwnerCalls<MoveRequest, MoveForeignRulesResponse> ruleMoves;
   private final UsageReader usageReader;
@@ -203,7 +204,7 @@ public final class ControllerAssembly {
             environment.createRandom());
     reservations.setOwners(ownershipState);
     MigratingStateMachine migratingState = new MigratingStateMachine(reservationState);
-    Admission admission =
+    admission =
         new Admission(
             admissionThread,
             environment.getWallClock(),
@@ -447,6 +448,10 @@ public final class ControllerAssembly {
   /** Returns the part that accepts the connections of switches. */
   public Southbound getSouthbound() {
     return southbound;
+  }
+
+  public Admission getAdmission() {
+    return admission;
   }
 
   public FenceSource getFenceSource() {

@@ -36,6 +36,8 @@ import org.netquorum.model.HandoffTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MeterIds;
+import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationTable;
 import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.RequestLimits;
@@ -64,6 +66,7 @@ public final class ControllerHost {
   private long diskDelayNanos = DISK_DELAY_NANOS;
   private Function<Scheduler, TokenStore> tokenStoreFactory = _ -> null;
   private Instant recoveryTime = Instant.EPOCH;
+  private SimulatedCpu cpu = new SimulatedCpu(1, SimulatedCpu.Costs.NONE);
   private Boot boot;
 
   ControllerHost(SimulatedDeployment deployment, int id) {
@@ -97,6 +100,12 @@ public final class ControllerHost {
   /** Makes the following boots require tokens, which they keep in the store of {@code factory}. */
   public void setTokenStoreFactory(Function<Scheduler, TokenStore> factory) {
     tokenStoreFactory = factory;
+  }
+
+  /** Makes the tasks of this and later boots run on {@code cpu}, which hosts may share. */
+  public void setCpu(SimulatedCpu cpu) {
+    this.cpu = cpu;
+    boot.process.setCpu(cpu);
   }
 
   public boolean isLeader() {
@@ -263,6 +272,7 @@ public final class ControllerHost {
     SimulatedStorage storage;
     StorageHost recordsHost;
     ControllerAssembly assembly;
+    long chargedDecisionCount;
 
     Boot() {
       for (ControllerThread thread : ControllerThread.values()) {
@@ -297,6 +307,7 @@ public final class ControllerHost {
         throw new UncheckedIOException(failure);
       }
       transport.setMembers(assembly.getLog().getMembers());
+      startCostAccounting();
       for (BindableService service : assembly.getServices()) {
         service
             .bindService()
@@ -304,6 +315,28 @@ public final class ControllerHost {
             .forEach(
                 method -> methods.put(method.getMethodDescriptor().getFullMethodName(), method));
       }
+    }
+
+    private void startCostAccounting() {
+      process.setCpu(cpu);
+      assembly
+          .getReservations()
+          .addListener(
+              new ReservationTable.Listener() {
+                @Override
+                public void onRecordChanged(RecordChange change) {
+                  threads
+                      .get(ControllerThread.STATE)
+                      .addCost(SimulatedCpu.Costs::recordChangeNanos, 1);
+                }
+              });
+      SimulatedProcess.ProcessThread admissionThread = threads.get(ControllerThread.ADMISSION);
+      admissionThread.setTaskObserver(() -> {
+        long count = assembly.getAdmission().getDecisionCount();
+        admissionThread.addCost(
+            SimulatedCpu.Costs::decisionNanos, Math.max(0, count - chargedDecisionCount));
+        chargedDecisionCount = count;
+      });
     }
 
     private StorageHost createStorageHost(Scheduler owner) {

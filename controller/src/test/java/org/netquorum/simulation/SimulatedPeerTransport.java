@@ -251,6 +251,7 @@ final class SimulatedPeerTransport implements PeerTransport {
       if (endpoint.name == ControllerThread.SWITCH) {
         detector.onReceived(peerId);
       }
+      endpoint.thread.addCost(SimulatedCpu.Costs::peerByteNanos, message.length);
       PeerChannel.Receiver receiver = endpoint.receivers.get(topic);
       try {
         if (receiver != null) {

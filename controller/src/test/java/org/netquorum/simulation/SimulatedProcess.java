@@ -5,17 +5,21 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.netquorum.model.EventQueue;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * The threads and the clock of one boot of a controller. Tasks take no time, but a thread is often
- * descheduled briefly before one, so that threads interleave differently in each run.
+ * The threads and the clock of one boot of a controller. Tasks take no time unless the process has
+ * a {@link SimulatedCpu}. A thread is often descheduled briefly before one, so that threads
+ * interleave differently in each run.
  */
 public final class SimulatedProcess {
   /** Within the 0.5% that the ages of the view assume. */
   private static final double MAX_CLOCK_DRIFT = 0.004;
+
+  private static final long TIME_SLICE_NANOS = EventQueue.MILLISECOND;
 
   private final EventQueue events;
   private final RandomGenerator random;
@@ -23,6 +27,7 @@ public final class SimulatedProcess {
   private final double clockRate;
   private final List<ProcessThread> threads = new ArrayList<>();
   private final long monotonicOffsetNanos;
+  private SimulatedCpu cpu = new SimulatedCpu(1, SimulatedCpu.Costs.NONE);
   private long clockStepNanos;
   private long lastResumeNanos;
   private boolean killed;
@@ -42,7 +47,17 @@ public final class SimulatedProcess {
 
   /** Returns a pool whose tasks finish in any order. */
   Executor createPool(ProcessThread thread) {
-    return task -> thread.schedule(drawJitterNanos(), task);
+    return task ->
+        thread.schedule(
+            drawJitterNanos(),
+            () -> {
+              thread.addCost(SimulatedCpu.Costs::poolTaskNanos, 1);
+              task.run();
+            });
+  }
+
+  void setCpu(SimulatedCpu cpu) {
+    this.cpu = cpu;
   }
 
   public void pause() {
@@ -87,6 +102,18 @@ public final class SimulatedProcess {
     private final ArrayDeque<Runnable> dueTimers = new ArrayDeque<>();
     private boolean dispatchScheduled;
     private boolean paused;
+    private long pendingCostNanos;
+    private Runnable taskObserver = () -> {};
+
+    /** Adds the cost of {@code count} units of work to the running task. */
+    public void addCost(ToLongFunction<SimulatedCpu.Costs> unitCost, long count) {
+      pendingCostNanos += count * unitCost.applyAsLong(cpu.getCosts());
+    }
+
+    /** Sets the action that ends each task. */
+    void setTaskObserver(Runnable observer) {
+      taskObserver = observer;
+    }
 
     @Override
     public long getNanos() {
@@ -142,15 +169,36 @@ public final class SimulatedProcess {
 
     /** After a pause, the expired timers may run before or after the input that has waited. */
     private void dispatchTasks() {
+      if (pendingCostNanos > 0) {
+        waitForCore();
+        return;
+      }
       dispatchScheduled = false;
       boolean timersFirst = random.nextBoolean();
       runBatch(timersFirst ? dueTimers : tasks);
       runBatch(timersFirst ? tasks : dueTimers);
+      if (pendingCostNanos > 0) {
+        scheduleDispatch();
+      }
+    }
+
+    /**
+     * Spends at most one time slice, so that a long task does not keep a core from other threads.
+     */
+    private void waitForCore() {
+      long costNanos = Math.min(pendingCostNanos, TIME_SLICE_NANOS);
+      pendingCostNanos -= costNanos;
+      long nowNanos = events.getNanos();
+      events.schedule(cpu.reserveCore(nowNanos, costNanos) - nowNanos, this::dispatchTasks);
     }
 
     private void runBatch(ArrayDeque<Runnable> queue) {
-      for (int count = queue.size(); count > 0 && isRunning(); count--) {
+      for (int count = queue.size();
+          count > 0 && isRunning() && pendingCostNanos < TIME_SLICE_NANOS;
+          count--) {
+        addCost(SimulatedCpu.Costs::taskNanos, 1);
         queue.remove().run();
+        taskObserver.run();
       }
     }
   }

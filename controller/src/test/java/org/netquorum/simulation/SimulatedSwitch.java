@@ -12,7 +12,6 @@ import org.netquorum.api.Node;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.runtime.ControllerThread;
-import org.netquorum.runtime.Scheduler;
 import org.netquorum.southbound.Southbound;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -293,7 +292,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
     final AsyncMasks asyncMasks = new AsyncMasks();
     private final int sourcePort = ++connectionCount;
     private final long openedNanos = deployment.getNanos();
-    private final Scheduler controllerThread;
+    private final SimulatedProcess.ProcessThread controllerThread;
     private final Executor toSwitch;
     private final Executor toController;
     private List<Frame> unflushedFrames = new ArrayList<>();
@@ -336,6 +335,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
     @Override
     public void flush() {
       if (!closedAtController) {
+        controllerThread.addCost(SimulatedCpu.Costs::switchMessageNanos, unflushedFrames.size());
         unflushedFrames.forEach(frame -> toSwitch.execute(() -> processFrame(frame)));
       }
       unflushedFrames = new ArrayList<>();
@@ -369,6 +369,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
       if (powered) {
         toController.execute(() -> {
           if (!closedAtController) {
+            controllerThread.addCost(SimulatedCpu.Costs::switchMessageNanos, 1);
             handler.onMessage(xid, message);
           }
         });

@@ -139,6 +139,11 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     committedVersion = version;
   }
 
+  /** Returns the number of decisions in the current leadership. Call it on the admission thread. */
+  public long getDecisionCount() {
+    return decisionLog == null ? 0 : decisionLog.getDecisionCount();
+  }
+
   /** Registers with the log, which must not have started, and starts to receive proposals. */
   public void start() {
     blockLog.setProducer(this);

@@ -39,6 +39,7 @@ final class DecisionLog {
   private final LongArrayList keys = new LongArrayList();
   private long predecessorId;
   private long nextSequence;
+  private long decisionCount;
   private boolean hasOpenBlock;
   private boolean isAtomic;
   private boolean isClosed;
@@ -81,6 +82,15 @@ final class DecisionLog {
     return state;
   }
 
+  /** See {@link BlockLog#isWritable}. */
+  boolean isWritable() {
+    return blockLog == null || blockLog.isWritable();
+  }
+
+  long getDecisionCount() {
+    return decisionCount;
+  }
+
   /** Returns the writer of the next decision, which the caller must end. */
   BlockWriter getWriter() {
     if (!hasOpenBlock) {
@@ -118,6 +128,7 @@ final class DecisionLog {
   void endDecision(DecisionContext context) {
     state.applyDecision(writer.endDecision(context), UNKNOWN_LOG_INDEX);
     nextSequence++;
+    decisionCount++;
     appendFullBlock();
   }
 
