@@ -135,6 +135,11 @@ public final class ReservationLog {
     return id;
   }
 
+  /** See {@link ProposalTracker#getDecisionLatencyNanos}. */
+  public long getDecisionLatencyNanos() {
+    return tracker.getDecisionLatencyNanos();
+  }
+
   /** Runs {@code action} once the whole local state is linearizable, or fails {@code reply}. */
   public void readState(CompletableFuture<?> reply, Runnable action) {
     read(ReplicatedLog.ALL_KEYS, state::hasUnconfirmedRecords, reply, action);

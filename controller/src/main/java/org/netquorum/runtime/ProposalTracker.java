@@ -3,7 +3,10 @@ package org.netquorum.runtime;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Decides when a proposal that was sent to the leader counts as lost. Confined to one thread.
@@ -11,13 +14,20 @@ import java.util.List;
  * <p>Resending a proposal that only waits in a backlog would multiply the load that caused the
  * backlog (journal/wan-measurements.md). The leader takes one controller's proposals of one {@link
  * WorkClass} in order. An overdue proposal is therefore lost only if a later one of its class has
- * been decided, or none has for {@link #TIMEOUT_NANOS}. A change of leader loses all of them.
+ * been decided, or none has for twice {@link #getDecisionLatencyNanos}. A change of leader loses
+ * all of them.
  */
 public final class ProposalTracker {
-  /** Several times a commit across a continent. */
+  /** The minimum timeout, several times a commit across a continent. */
   public static final long TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS / 3;
 
+  /** The leader's longest queueing delay and a commit. A write can still be resent once. */
+  private static final long MAX_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS + TIMEOUT_NANOS;
+
   private static final long CHECK_PERIOD_NANOS = TIMEOUT_NANOS / 10;
+
+  /** The latency estimate decays by an eighth of the elapsed time. */
+  private static final long LATENCY_DECAY_NANOS = CHECK_PERIOD_NANOS / 8;
 
   /** The sender of a proposal. It gets at most one of {@link #onLost} and {@link #onShed}. */
   public interface Proposer {
@@ -39,7 +49,7 @@ public final class ProposalTracker {
   }
 
   private record Entry(
-      long id, WorkClass workClass, long deadlineNanos, boolean isResent, Proposer proposer) {}
+      long id, WorkClass workClass, long sentNanos, boolean isResent, Proposer proposer) {}
 
   private final Scheduler scheduler;
   private final Long2ObjectLinkedOpenHashMap<Entry> entriesById =
@@ -49,20 +59,37 @@ public final class ProposalTracker {
   private final long[] newestDecidedIds = new long[WorkClass.values().length];
   private final long[] lastDecisionNanos = new long[WorkClass.values().length];
 
+  /** The oldest proposal of each class that timed out after the last decision of that class. */
+  private final Map<WorkClass, Entry> timedOutEntries = new EnumMap<>(WorkClass.class);
+
+  private long decisionLatencyNanos;
   private long lastId;
   private boolean isResending;
 
   public ProposalTracker(Scheduler scheduler) {
     this.scheduler = scheduler;
     Arrays.fill(lastDecisionNanos, scheduler.getNanos());
-    scheduler.repeat(CHECK_PERIOD_NANOS, () -> checkProposals(/* areAllLost= */ false));
+    scheduler.repeat(
+        CHECK_PERIOD_NANOS,
+        () -> {
+          decisionLatencyNanos = Math.max(0, decisionLatencyNanos - LATENCY_DECAY_NANOS);
+          checkProposals(/* areAllLost= */ false);
+        });
+  }
+
+  /**
+   * Returns the recent peak of the time from a proposal to its applied decision. It is up to 67 ms
+   * too high, and at most {@link #MAX_TIMEOUT_NANOS}.
+   */
+  public long getDecisionLatencyNanos() {
+    return decisionLatencyNanos;
   }
 
   /** Records a proposal that is about to be sent, and returns its id, which is positive. */
   public long trackProposal(WorkClass workClass, Proposer proposer) {
-    long deadlineNanos = scheduler.getNanos() + proposer.getTimeoutNanos();
     lastId++;
-    entriesById.put(lastId, new Entry(lastId, workClass, deadlineNanos, isResending, proposer));
+    entriesById.put(
+        lastId, new Entry(lastId, workClass, scheduler.getNanos(), isResending, proposer));
     return lastId;
   }
 
@@ -80,6 +107,8 @@ public final class ProposalTracker {
 
   public void onLeaderChanged() {
     checkProposals(/* areAllLost= */ true);
+    timedOutEntries.clear();
+    decisionLatencyNanos = 0;
   }
 
   private void checkProposals(boolean areAllLost) {
@@ -88,7 +117,7 @@ public final class ProposalTracker {
     List<Entry> lostEntries = new ArrayList<>();
     entriesById
         .values()
-        .removeIf(entry -> (areAllLost || isLost(entry, nowNanos)) && lostEntries.add(entry));
+        .removeIf(entry -> (areAllLost || recordIfLost(entry, nowNanos)) && lostEntries.add(entry));
     isResending = true;
     lostEntries.forEach(entry -> entry.proposer().onLost());
     isResending = false;
@@ -100,6 +129,7 @@ public final class ProposalTracker {
     }
     int ordinal = entry.workClass().ordinal();
     lastDecisionNanos[ordinal] = nowNanos;
+    recordLatency(entry, nowNanos);
     // The decision of a resent proposal may be that of its first copy, which overtook nothing.
     if (!entry.isResent()) {
       newestDecidedIds[ordinal] = Math.max(newestDecidedIds[ordinal], entry.id());
@@ -107,10 +137,31 @@ public final class ProposalTracker {
     return true;
   }
 
-  private boolean isLost(Entry entry, long nowNanos) {
+  private void recordLatency(Entry entry, long nowNanos) {
+    // The decision may be that of a copy that timed out. Without that sample, a latency above the
+    // timeout would never be measured.
+    Entry timedOutEntry = timedOutEntries.remove(entry.workClass());
+    long latencyNanos = nowNanos - Objects.requireNonNullElse(timedOutEntry, entry).sentNanos();
+    // The leader delays background work on purpose.
+    if (entry.workClass() != WorkClass.BACKGROUND) {
+      decisionLatencyNanos = Math.clamp(latencyNanos, decisionLatencyNanos, MAX_TIMEOUT_NANOS);
+    }
+  }
+
+  private boolean recordIfLost(Entry entry, long nowNanos) {
+    long ageNanos = nowNanos - entry.sentNanos();
+    if (ageNanos < entry.proposer().getTimeoutNanos()) {
+      return false;
+    }
     int ordinal = entry.workClass().ordinal();
-    return nowNanos >= entry.deadlineNanos()
-        && (newestDecidedIds[ordinal] > entry.id()
-            || nowNanos - lastDecisionNanos[ordinal] >= TIMEOUT_NANOS);
+    if (newestDecidedIds[ordinal] > entry.id()) {
+      return true;
+    }
+    long timeoutNanos = Math.clamp(2 * decisionLatencyNanos, TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+    if (ageNanos < timeoutNanos || nowNanos - lastDecisionNanos[ordinal] < timeoutNanos) {
+      return false;
+    }
+    timedOutEntries.putIfAbsent(entry.workClass(), entry);
+    return true;
   }
 }

@@ -88,6 +88,35 @@ class ProposalTrackerTest {
     assertEquals(List.of("lost overtaken"), events);
   }
 
+  private void decideAfterMillis(Sender sender, int latencyMillis) {
+    sender.resends = true;
+    scheduler.advanceMillis(latencyMillis);
+    sender.isDecided = true;
+    scheduler.advanceMillis(100);
+  }
+
+  @Test
+  void slowCommitsAreResentOnlyUntilTheFirstIsMeasured() {
+    for (int index = 0; index < 10; index++) {
+      decideAfterMillis(sendRequest("r" + index), 900);
+    }
+    decideAfterMillis(new Sender("move", WorkClass.RESTORATION), 1500);
+    assertEquals(List.of("lost r0"), events);
+  }
+
+  @Test
+  void timeoutIsBoundedAndReturnsToItsMinimum() {
+    decideAfterMillis(sendRequest("slow"), 60_000);
+    events.clear();
+    sendRequest("first");
+    scheduler.advanceMillis(2800);
+    assertEquals(List.of("lost first"), events);
+    scheduler.advanceMillis(20_000);
+    sendRequest("second");
+    scheduler.advanceMillis(750);
+    assertEquals(List.of("lost first", "lost second"), events);
+  }
+
   @Test
   void proposerMayExtendItsTimeout() {
     Sender chunk =
