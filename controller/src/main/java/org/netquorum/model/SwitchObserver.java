@@ -49,6 +49,19 @@ public interface SwitchObserver {
     return ProbeResult.UNPREPARED;
   }
 
+  /**
+   * Returns whether the view shows that the switch, of any owner, has answered a request that was
+   * sent at or after {@code nanos}.
+   */
+  default boolean isVerifiedSince(int switchIndex, long nanos) {
+    return true;
+  }
+
+  /** Returns whether the switch thread or the echoes of most owned switches are late. */
+  default boolean isFeedLate() {
+    return false;
+  }
+
   /** See {@link SwitchStateTable#getOverridingRules}; {@code encodedRules} may be empty. */
   default void onOverridingRulesListed(int switchIndex, ByteString encodedRules) {}
 

@@ -23,7 +23,7 @@ public final class LinkProbes {
   private int roundCount;
 
   public LinkProbes(Scheduler scheduler, Supplier<Inventory> inventory, SwitchObserver observer) {
-    this.scheduler = new ProbeScheduler(scheduler);
+    this.scheduler = new ProbeScheduler(scheduler, observer::isFeedLate);
     this.inventory = inventory;
     this.observer = observer;
   }

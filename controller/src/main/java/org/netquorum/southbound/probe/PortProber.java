@@ -25,7 +25,23 @@ final class PortProber extends ProbeScheduler.Task {
   private static final List<Integer> TIMEOUTS_MILLIS = List.of(250, 250, 500, 1000, 1000);
 
   private static final int MIN_PERIOD_MILLIS = 40_000;
-  private static final int MAX_PERIOD_MILLIS = 60_000;
+  private static final int MAX_PERIOD_MILLIS = 55_000;
+
+  /**
+   * A new owner checks a verified link after a delay in this range, when its takeover is complete.
+   * With the period, that is at most a minute after the previous owner's last probe.
+   */
+  private static final int MIN_INHERITED_DELAY_MILLIS = 1000;
+
+  private static final int MAX_INHERITED_DELAY_MILLIS = 5000;
+
+  /** An older result is checked at once, since a cable may have been moved unnoticed. */
+  private static final long MAX_INHERITED_AGE_NANOS = 5000 * MILLISECOND_NANOS;
+
+  /** How long a late far switch delays the verdict on lost probes; it may also have failed. */
+  private static final long FAR_SWITCH_TIMEOUT_NANOS = 5000 * MILLISECOND_NANOS;
+
+  private static final int ANSWER_POLL_MILLIS = 100;
 
   /**
    * Ports that start together repeat from this time on, which gives the rate of the mean period.
@@ -57,6 +73,7 @@ final class PortProber extends ProbeScheduler.Task {
   private final SwitchProber.Connection connection;
   private final int link;
   private final int port;
+  private final int farSwitchIndex;
   private final PortStamp expectedStamp;
   private ProbeResult result;
 
@@ -77,12 +94,16 @@ final class PortProber extends ProbeScheduler.Task {
   private Stage stage = Stage.IDLE;
   private long nonce;
   private int attemptCount;
+  private long attemptNanos;
   private long timeoutNanos;
   private int pollMillis = MIN_POLL_MILLIS;
   private int returnedMtuBytes;
 
   /** Whether this prober has measured the MTU since the last fault or carrier loss. */
   private boolean isMeasured;
+
+  /** Whether a previous owner has measured the largest MTU, which the second round repeats. */
+  private boolean hasInheritedMaxMtu;
 
   private int minPeriodMillis = MIN_FIRST_PERIOD_MILLIS;
 
@@ -98,6 +119,7 @@ final class PortProber extends ProbeScheduler.Task {
     connection = parent.getConnection();
     this.link = link;
     port = inventory.getSourcePort(link);
+    farSwitchIndex = inventory.getTarget(link);
     expectedStamp = PortStamp.ofSource(inventory, link ^ 1);
     result = probes.getResult(link);
     isUnverifiedSinceCarrierLoss = result.state() == State.LOST_AFTER_CARRIER_LOSS;
@@ -126,7 +148,24 @@ final class PortProber extends ProbeScheduler.Task {
                 expectedStamp.describe(inventory));
   }
 
-  /** The first call starts the prober. */
+  void start(boolean isUp) {
+    int switchIndex = probes.inventory.get().getSource(link);
+    if (isUp
+        && result.state() == State.VERIFIED
+        && probes.observer.isVerifiedSince(
+            switchIndex, probes.scheduler.getNanos() - MAX_INHERITED_AGE_NANOS)) {
+      hasCarrier = true;
+      hasInheritedMaxMtu = result.mtuBytes() == PathOverhead.MAX_MTU_BYTES;
+      priority = Priority.BACKGROUND;
+      // The ports of one switch get the same delay, so that their probes share a write.
+      scheduleStep(
+          priority,
+          selectDelayMillis(switchIndex, MIN_INHERITED_DELAY_MILLIS, MAX_INHERITED_DELAY_MILLIS));
+    } else {
+      setCarrier(isUp);
+    }
+  }
+
   void setCarrier(boolean isUp) {
     boolean wasUp = hasCarrier;
     hasCarrier = isUp;
@@ -175,6 +214,7 @@ final class PortProber extends ProbeScheduler.Task {
 
   void stop() {
     stage = Stage.IDLE;
+    parent.getWindow().removeWaitingProber(this);
     probes.scheduler.cancel(this);
   }
 
@@ -184,8 +224,18 @@ final class PortProber extends ProbeScheduler.Task {
     } else if (hasCarrier) {
       stage = Stage.IDLE;
       pollMillis = MIN_POLL_MILLIS;
-      probes.scheduler.submitStep(this, priority);
+      resumeStep();
     }
+  }
+
+  /** Runs the pending step as soon as the rate of its priority allows. */
+  void resumeStep() {
+    parent.getWindow().removeWaitingProber(this);
+    probes.scheduler.submitStep(this, getAttemptPriority());
+  }
+
+  private Priority getAttemptPriority() {
+    return stage == Stage.MEASURING_MTU ? Priority.MEASUREMENT : priority;
   }
 
   @Override
@@ -202,16 +252,28 @@ final class PortProber extends ProbeScheduler.Task {
       pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
     } else if (stage == Stage.IDLE) {
       startRound();
+    } else if (attemptCount > 0 && mayAttemptBeQueued()) {
+      scheduleStep(Priority.BACKGROUND, ANSWER_POLL_MILLIS);
     } else if (attemptCount < TIMEOUTS_MILLIS.size()) {
       sendAttempt();
-    } else if (!connection.hasAnsweredSince(timeoutNanos)) {
-      // The probes or their returns may still be queued in the switch, the connection or here.
-      scheduleStep(Priority.BACKGROUND, TIMEOUTS_MILLIS.getFirst());
     } else if (stage == Stage.MEASURING_MTU) {
       finishMeasurement();
     } else {
       finishUnverifiedRound();
     }
+  }
+
+  /**
+   * Returns whether the probes or their returns may still be queued in a switch, a connection or
+   * here. A padded retry would then add to the delay, and a verdict would be wrong.
+   */
+  private boolean mayAttemptBeQueued() {
+    if (attemptCount < TIMEOUTS_MILLIS.size()) {
+      return stage == Stage.MEASURING_MTU && !connection.hasAnsweredSince(timeoutNanos);
+    }
+    return !connection.hasAnsweredSince(timeoutNanos)
+        || (!probes.observer.isVerifiedSince(farSwitchIndex, attemptNanos)
+            && probes.scheduler.getNanos() - timeoutNanos < FAR_SWITCH_TIMEOUT_NANOS);
   }
 
   /**
@@ -278,24 +340,30 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void sendAttempt() {
-    int timeoutMillis = TIMEOUTS_MILLIS.get(attemptCount++);
-    timeoutNanos = probes.scheduler.getNanos() + timeoutMillis * MILLISECOND_NANOS;
-    scheduleStep(priority, timeoutMillis);
-    if (stage == Stage.VERIFYING) {
-      if (attemptCount == 1 && result.state() == State.PENDING && result.mtuBytes() == 0) {
-        // They return first, so the paths that wait for this link can have segments from the start.
-        sendProbes(ProbeSizes.INITIAL_MTUS_BYTES);
-      }
-      boolean isFullSize = attemptCount == 1 && isMtuFinal();
-      parent.sendProbe(
-          port, nonce, isFullSize ? ProbeSizes.getPeriodicMtuBytes(result.mtuBytes()) : 0);
+    List<Integer> mtusBytes = listAttemptMtusBytes();
+    // The period limits the other padded probes.
+    if ((stage == Stage.MEASURING_MTU || mtusBytes.size() > 1) && parent.getWindow().isFull()) {
+      scheduleStep(getAttemptPriority(), ANSWER_POLL_MILLIS);
+      parent.getWindow().addWaitingProber(this);
       return;
     }
-    sendProbes(ProbeSizes.listMtusBytes(result.mtuBytes(), returnedMtuBytes, attemptCount == 1));
+    int timeoutMillis = TIMEOUTS_MILLIS.get(attemptCount++);
+    attemptNanos = probes.scheduler.getNanos();
+    timeoutNanos = attemptNanos + timeoutMillis * MILLISECOND_NANOS;
+    scheduleStep(getAttemptPriority(), timeoutMillis);
+    mtusBytes.forEach(mtuBytes -> parent.sendProbe(port, nonce, mtuBytes));
   }
 
-  private void sendProbes(List<Integer> mtusBytes) {
-    mtusBytes.forEach(mtuBytes -> parent.sendProbe(port, nonce, mtuBytes));
+  /** Returns the sizes of the next attempt, descending; 0 is the short probe. */
+  private List<Integer> listAttemptMtusBytes() {
+    if (stage == Stage.MEASURING_MTU) {
+      return ProbeSizes.listMtusBytes(result.mtuBytes(), returnedMtuBytes, attemptCount == 0);
+    }
+    if (attemptCount == 0 && result.state() == State.PENDING && result.mtuBytes() == 0) {
+      return ProbeSizes.INITIAL_MTUS_BYTES;
+    }
+    return List.of(
+        attemptCount == 0 && isMtuFinal() ? ProbeSizes.getPeriodicMtuBytes(result.mtuBytes()) : 0);
   }
 
   /** Equipment counts an oversized probe as an error, so a sufficient MTU is not measured again. */
@@ -349,11 +417,16 @@ final class PortProber extends ProbeScheduler.Task {
         finishMeasurement();
         return;
       }
+      if (hasInheritedMaxMtu) {
+        hasInheritedMaxMtu = false;
+        finishVerifiedRound();
+        return;
+      }
       recordReturnedMtu(mtuBytes);
       stage = Stage.MEASURING_MTU;
       attemptCount = 0;
       // A flapping port mostly loses its carrier before this step.
-      scheduleStep(Priority.BACKGROUND, priority == Priority.FLAPPING ? MAX_POLL_MILLIS : 0);
+      scheduleStep(Priority.MEASUREMENT, priority == Priority.FLAPPING ? MAX_POLL_MILLIS : 0);
       priority = Priority.BACKGROUND;
     } else {
       recordReturnedMtu(mtuBytes);
@@ -379,10 +452,16 @@ final class PortProber extends ProbeScheduler.Task {
     isMeasured = true;
     setResult(
         new ProbeResult(result.state(), Math.max(returnedMtuBytes, PathOverhead.MIN_MTU_BYTES)));
-    int jitterMillis =
-        Math.floorMod(HashCommon.mix(nonce + link), MAX_PERIOD_MILLIS - minPeriodMillis);
-    finishRound(minPeriodMillis + jitterMillis);
+    finishVerifiedRound();
+  }
+
+  private void finishVerifiedRound() {
+    finishRound(selectDelayMillis(nonce + link, minPeriodMillis, MAX_PERIOD_MILLIS));
     minPeriodMillis = MIN_PERIOD_MILLIS;
+  }
+
+  private static int selectDelayMillis(long seed, int minMillis, int maxMillis) {
+    return minMillis + Math.floorMod(HashCommon.mix(seed), maxMillis - minMillis);
   }
 
   private void finishUnverifiedRound() {
@@ -410,12 +489,14 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void scheduleStep(Priority stepPriority, int delayMillis) {
+    parent.getWindow().removeWaitingProber(this);
     probes.scheduler.runAfter(this, stepPriority, delayMillis * MILLISECOND_NANOS);
   }
 
   private void setState(State state, @Nullable PortStamp stamp) {
     isPeerVerified = state == State.VERIFIED;
     isMeasured &= isPeerVerified;
+    hasInheritedMaxMtu &= isPeerVerified;
     setResult(new ProbeResult(state, result.mtuBytes()));
     if (!Objects.equals(stamp, foundStamp)) {
       foundStamp = stamp;

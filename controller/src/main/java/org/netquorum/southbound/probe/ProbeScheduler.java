@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.runtime.Scheduler;
 
@@ -28,16 +29,20 @@ final class ProbeScheduler {
   /** Each has its own queue and rate, so that none delays another. */
   enum Priority {
     /** 20,000 a second: links that wait for their first verification. */
-    URGENT(400),
+    URGENT(400, 400),
     /** 500 a second: links that keep losing their carrier. */
-    FLAPPING(10),
-    /** 5,000 a second: periodic and full-size probes. */
-    BACKGROUND(100);
+    FLAPPING(10, 10),
+    /** 5,000 a second: periodic probes. */
+    BACKGROUND(100, 100),
+    /** 2,500 a second, and 100 while the feed is late: measurements of the MTU. */
+    MEASUREMENT(50, 2);
 
     private final int stepsPerTick;
+    private final int stepsPerLateTick;
 
-    Priority(int stepsPerTick) {
+    Priority(int stepsPerTick, int stepsPerLateTick) {
       this.stepsPerTick = stepsPerTick;
+      this.stepsPerLateTick = stepsPerLateTick;
     }
   }
 
@@ -60,6 +65,7 @@ final class ProbeScheduler {
   }
 
   private final Scheduler scheduler;
+  private final BooleanSupplier isFeedLate;
   private final Map<Priority, RateLimitedQueue> queues = new EnumMap<>(Priority.class);
   private final TreeSet<Task> timers =
       new TreeSet<>(
@@ -68,8 +74,9 @@ final class ProbeScheduler {
   private long timerCount;
   private int flapPermitCount = MAX_FLAP_PERMIT_COUNT;
 
-  ProbeScheduler(Scheduler scheduler) {
+  ProbeScheduler(Scheduler scheduler, BooleanSupplier isFeedLate) {
     this.scheduler = scheduler;
+    this.isFeedLate = isFeedLate;
     for (Priority priority : Priority.values()) {
       queues.put(priority, new RateLimitedQueue());
     }
@@ -131,8 +138,9 @@ final class ProbeScheduler {
       task.timerNumber = 0;
       Objects.requireNonNull(task.queue).tasks.add(task);
     }
+    boolean isLate = isFeedLate.getAsBoolean();
     queues.forEach((priority, queue) -> {
-      queue.remainingStepCount = priority.stepsPerTick;
+      queue.remainingStepCount = isLate ? priority.stepsPerLateTick : priority.stepsPerTick;
       while (queue.remainingStepCount > 0 && !queue.tasks.isEmpty()) {
         queue.remainingStepCount--;
         Task task = queue.tasks.removeFirst();

@@ -10,8 +10,12 @@ import org.netquorum.model.PathOverhead;
 
 /** Chooses the MTUs that probes test. Each list is descending, so the largest returns first. */
 final class ProbeSizes {
-  /** For a link without a result. They tell whether it is a link for jumbo packets. */
-  static final List<Integer> INITIAL_MTUS_BYTES = List.of(MIN_JUMBO_MTU_BYTES, STANDARD_MTU_BYTES);
+  /**
+   * For a link without a result. The padded ones return first and tell whether it is a link for
+   * jumbo packets, so the paths that wait for it can have segments from the start.
+   */
+  static final List<Integer> INITIAL_MTUS_BYTES =
+      List.of(MIN_JUMBO_MTU_BYTES, STANDARD_MTU_BYTES, 0);
 
   private ProbeSizes() {}
 

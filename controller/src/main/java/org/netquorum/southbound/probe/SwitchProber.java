@@ -43,6 +43,7 @@ public final class SwitchProber {
   private final long epoch;
   private final long dpid;
   private final Connection connection;
+  private final ProbeWindow window;
   private final Int2ObjectMap<PortProber> probersByPort = new Int2ObjectAVLTreeMap<>();
   private int[] preparedLinks = new int[0];
 
@@ -51,6 +52,7 @@ public final class SwitchProber {
     this.switchIndex = switchIndex;
     this.epoch = epoch;
     this.connection = connection;
+    window = new ProbeWindow(connection::hasAnsweredSince);
     dpid = probes.inventory.get().getSwitch(switchIndex).dpid();
   }
 
@@ -79,7 +81,7 @@ public final class SwitchProber {
         PortProber prober = new PortProber(probes, this, inventory, link);
         probersByPort.put(port, prober);
         probes.setProber(link, prober);
-        prober.setCarrier(connection.hasCarrier(port));
+        prober.start(connection.hasCarrier(port));
       }
     }
     probersByPort.values().stream()
@@ -108,6 +110,9 @@ public final class SwitchProber {
     ProbeFrame frame = ProbeFrame.parse(data);
     if (prober != null && frame != null) {
       prober.onFrame(frame);
+      if (!frame.isRequest()) {
+        window.recordReturn(frame.mtuBytes());
+      }
     }
   }
 
@@ -126,11 +131,16 @@ public final class SwitchProber {
     return connection;
   }
 
+  ProbeWindow getWindow() {
+    return window;
+  }
+
   long createNonce() {
     return probes.createNonce(epoch);
   }
 
   void sendProbe(int port, long nonce, int mtuBytes) {
+    window.recordProbe(mtuBytes, probes.scheduler.getNanos());
     connection.sendFrame(port, ProbeFrame.createRequest(nonce, dpid, port, mtuBytes).encode());
   }
 

@@ -159,6 +159,17 @@ public final class FeedPublisher implements SwitchObserver {
   }
 
   @Override
+  public boolean isVerifiedSince(int switchIndex, long nanos) {
+    TopologyTable.Entry entry = table.findEntry(switchIndex);
+    return entry != null && !entry.isUnreachable() && entry.getVerifiedNanos() >= nanos;
+  }
+
+  @Override
+  public boolean isFeedLate() {
+    return clock.getAgeNanos(store.getLocalFeed().lastVerifiedNanos) > ViewClock.RECENT_AGE_NANOS;
+  }
+
+  @Override
   public void onConditionRaised(int switchIndex, SwitchCondition condition, String detail) {
     String text = Ascii.truncate(detail, MAX_DETAIL_LENGTH, "...");
     Map<SwitchCondition, String> conditions =

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.ProbeResult;
 import org.netquorum.model.ProbeResult.State;
 import org.netquorum.model.SwitchObserver;
@@ -37,6 +40,10 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   private final List<ProbeFrame> sentFrames = new ArrayList<>();
   private boolean returnsProbes = true;
   private boolean answersRequests = true;
+  private int linkMtuBytes = PathOverhead.MAX_MTU_BYTES;
+  private ProbeResult reportedResult = new ProbeResult(State.PENDING, 0);
+  private boolean areReportsRecent = true;
+  private boolean isFeedLate;
 
   @BeforeEach
   void verifyAllLinks() {
@@ -107,6 +114,92 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     assertEquals(LINK_COUNT, countLinks(State.LOST));
   }
 
+  /** OUTAGE-800. */
+  @Test
+  void switchThatDoesNotReadGetsOneWindowOfProbes() {
+    returnsProbes = false;
+    answersRequests = false;
+    restartProber();
+    events.runFor(10_000);
+
+    int sentBytes = sentFrames.stream().mapToInt(ProbeFrame::mtuBytes).sum();
+    assertEquals(ProbeWindow.MAX_BYTES, sentBytes, 4000);
+    returnsProbes = true;
+    answersRequests = true;
+    events.runFor(5000);
+    assertEquals(LINK_COUNT, countResults(ProbeResult.FULLY_VERIFIED));
+  }
+
+  @Test
+  void lostProbesFreeTheWindowOnceTheSwitchAnswers() {
+    linkMtuBytes = 9004;
+    restartProber();
+    events.runFor(9000);
+
+    assertEquals(LINK_COUNT, countResults(new ProbeResult(State.VERIFIED, 9004)));
+  }
+
+  @Test
+  void newOwnerSendsOneShortProbeAfterItsTakeoverAndMeasuresInTheNextRound() {
+    reportedResult = ProbeResult.FULLY_VERIFIED;
+    linkMtuBytes = 9004;
+    restartProber();
+    events.runFor(900);
+    assertEquals(List.of(), sentFrames);
+
+    events.runFor(5000);
+    assertEquals(LINK_COUNT, sentFrames.size());
+    assertTrue(sentFrames.stream().allMatch(frame -> frame.mtuBytes() == 0));
+    events.runFor(60_000);
+    assertEquals(LINK_COUNT, countResults(new ProbeResult(State.VERIFIED, 9004)));
+  }
+
+  @Test
+  void newOwnerChecksAnOldResultAtOnce() {
+    reportedResult = ProbeResult.FULLY_VERIFIED;
+    areReportsRecent = false;
+    restartProber();
+    events.runFor(120);
+
+    assertEquals(LINK_COUNT, sentFrames.stream().filter(frame -> frame.mtuBytes() == 0).count());
+  }
+
+  @Test
+  void lateFeedSlowsMeasurementsButNoVerification() {
+    isFeedLate = true;
+    events.runFor(20);
+    restartProber();
+    events.runFor(1000);
+    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+    assertEquals(100, countResults(ProbeResult.FULLY_VERIFIED), 5);
+
+    isFeedLate = false;
+    events.runFor(1000);
+    assertEquals(LINK_COUNT, countResults(ProbeResult.FULLY_VERIFIED));
+  }
+
+  /** WRONG-801. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lateFarSwitchDelaysTheVerdictOnLostProbes(boolean doProbesReturnLate) {
+    returnsProbes = false;
+    areReportsRecent = false;
+    prober.onPortChanged(1, false);
+    prober.onPortChanged(1, true);
+    ProbeFrame request = sentFrames.getLast();
+    events.runFor(7500);
+    assertEquals(State.PENDING, probes.getResult(0).state());
+
+    if (doProbesReturnLate) {
+      returnsProbes = true;
+      returnProbe(request);
+    }
+    events.runFor(1000);
+    assertEquals(
+        doProbesReturnLate ? State.VERIFIED : State.LOST_AFTER_CARRIER_LOSS,
+        probes.getResult(0).state());
+  }
+
   /** WRONG-641. Equipment would pass 4 more bytes in a frame without a tag. */
   @Test
   void fullSizeProbeHasAPriorityTag() {
@@ -124,6 +217,17 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     assertEquals(stamp, PortStamp.decode(stamp.getDestinationAddress(), stamp.getSourceAddress()));
     assertEquals(
         0, (stamp.getDestinationAddress() | stamp.getSourceAddress()) & ProbeFrame.MULTICAST_BIT);
+  }
+
+  private void restartProber() {
+    prober.stop();
+    prober.updateLinks();
+  }
+
+  private long countResults(ProbeResult expected) {
+    return IntStream.of(inventory.getOutgoingLinks(0))
+        .filter(link -> probes.getResult(link).equals(expected))
+        .count();
   }
 
   private long countLinks(State state) {
@@ -147,22 +251,25 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   }
 
   /** Its view has every port as prepared. */
-  private static SwitchObserver createObserver() {
+  private SwitchObserver createObserver() {
     return (SwitchObserver)
         Proxy.newProxyInstance(
             SwitchObserver.class.getClassLoader(),
             new Class<?>[] {SwitchObserver.class},
             (_, method, _) ->
-                method.getReturnType() == ProbeResult.class
-                    ? new ProbeResult(State.PENDING, 0)
-                    : null);
+                switch (method.getName()) {
+                  case "getReportedProbeResult" -> reportedResult;
+                  case "isVerifiedSince" -> areReportsRecent;
+                  case "isFeedLate" -> isFeedLate;
+                  default -> null;
+                });
   }
 
   @Override
   public void sendFrame(int port, byte[] frame) {
     ProbeFrame request = ProbeFrame.parse(frame);
     sentFrames.add(request);
-    if (returnsProbes) {
+    if (returnsProbes && request.mtuBytes() <= linkMtuBytes) {
       schedule(EventQueue.MILLISECOND, () -> returnProbe(request));
     }
   }
