@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.DemandOptions;
@@ -348,24 +349,27 @@ public final class FailureSimulator {
   /** Also confirms the earlier releases and moves on {@code route} that the selection counts on. */
   private void evictVictims(PathRequirement path, Route route, VictimSelector selector) {
     preemptions.changeHeldBandwidth(path, route, 1);
-    preemptions.evictVictims(
-        budget,
-        selector,
-        victim -> {
-          log.endDecision();
-          restorations.confirmRecord(victim.slot());
-          ReservationRecord evicted = getRecord(victim.slot());
-          if (evicted.phase() == Phase.ACTIVE) {
-            recordMove(victim);
-          } else {
-            interruptedSlots.set(evicted.slot());
-            enqueueRecord(evicted);
-          }
-        });
+    Consumer<ReservationRecord> evictor = preemptions.createEvictor(budget, selector);
+    for (int slot : selector.listVictimSlots()) {
+      ReservationRecord victim = getRecord(slot);
+      evictor.accept(victim);
+      log.endDecision();
+      restorations.confirmRecord(slot);
+      ReservationRecord evicted = getRecord(slot);
+      if (evicted.phase() == Phase.ACTIVE) {
+        recordMove(victim);
+      } else {
+        interruptedSlots.set(slot);
+        enqueueRecord(evicted);
+      }
+    }
     preemptions.changeHeldBandwidth(path, route, -1);
+    LinkBookings bookings = state.getBookings();
     IntList retiringSlots = new IntArrayList();
     state.forEachRetiringRecord(
-        new IntOpenHashSet(PreemptionPlanner.listDirectedLinks(path, route)),
+        IntOpenHashSet.toSet(
+            Arrays.stream(PreemptionPlanner.listDirectedLinks(path, route))
+                .filter(link -> bookings.getBookedMbps(link) > bookings.getReservedMbps(link))),
         record -> {
           if (preemptions.canConfirm(record)) {
             retiringSlots.add(record.getSlot());

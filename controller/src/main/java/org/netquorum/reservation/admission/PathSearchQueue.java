@@ -35,6 +35,9 @@ final class PathSearchQueue {
   /** Restorations come in thousands and choose the same detours, and must not fill the pool. */
   private static final int RESTORATION_WINDOW_SIZE = 8;
 
+  /** The origins' limit of undecided changes, and as many copies. */
+  private static final int MAX_WAITING_PREEMPTION_COUNT = 1 << 16;
+
   /**
    * A repeated search shows that concurrent ones choose the same links. It starts at once and
    * counts as this many searches, so contention stops new ones until the losers are decided.
@@ -53,6 +56,11 @@ final class PathSearchQueue {
 
   private final Window requestWindow = new Window(REQUEST_WINDOW_SIZE);
   private final Window restorationWindow = new Window(RESTORATION_WINDOW_SIZE);
+
+  /** The searches of {@link #trySearchForPreemption} that have not started. */
+  private final ArrayDeque<Runnable> waitingPreemptions = new ArrayDeque<>();
+
+  private int runningPreemptionCount;
 
   PathSearchQueue(Scheduler scheduler, Executor searchPool, PathSearch pathSearch) {
     this.scheduler = scheduler;
@@ -87,6 +95,67 @@ final class PathSearchQueue {
     return window.tryEnqueue(search);
   }
 
+  /**
+   * Like {@link #trySearch}. No origin can plan a preemption, and a restoration has no caller that
+   * would retry, so the time that its search waits does not count toward {@link #TIMEOUT_NANOS}.
+   */
+  <T> boolean trySearchForPreemption(
+      PendingProposal pending,
+      Function<PathSearch, @Nullable T> computation,
+      Consumer<T> onResult,
+      Runnable onFailure) {
+    if (!pending.proposal.hasRestore()) {
+      return trySearch(pending, computation, onResult, onFailure);
+    }
+    if (pending.searchCount >= MAX_SEARCHES_PER_PROPOSAL
+        || waitingPreemptions.size() >= MAX_WAITING_PREEMPTION_COUNT) {
+      return false;
+    }
+    Search<T> search = new Search<>(pending, computation, onResult, onFailure);
+    if (pending.searchCount++ > 0) {
+      waitingPreemptions.addFirst(() -> runPreemptiveSearch(search));
+    } else {
+      waitingPreemptions.addLast(() -> runPreemptiveSearch(search));
+    }
+    startPreemptiveSearches();
+    return true;
+  }
+
+  private void startPreemptiveSearches() {
+    while (!waitingPreemptions.isEmpty() && runningPreemptionCount < RESTORATION_WINDOW_SIZE) {
+      runningPreemptionCount++;
+      searchPool.execute(waitingPreemptions.removeFirst());
+    }
+  }
+
+  /** Runs in the search pool. */
+  private <T> void runPreemptiveSearch(Search<T> search) {
+    long deadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
+    T result = computeResult(search, deadlineNanos);
+    scheduler.execute(() -> {
+      runningPreemptionCount--;
+      search.pending().searchDeadlineNanos = deadlineNanos;
+      reportResult(search, result);
+      startPreemptiveSearches();
+    });
+  }
+
+  /** Runs in the search pool. */
+  private <T> @Nullable T computeResult(Search<T> search, long deadlineNanos) {
+    BooleanSupplier isExpired = () -> scheduler.getNanos() > deadlineNanos;
+    return isExpired.getAsBoolean()
+        ? null
+        : SearchBudget.runWithinBudget(isExpired, () -> search.computation().apply(pathSearch));
+  }
+
+  private <T> void reportResult(Search<T> search, @Nullable T result) {
+    if (result == null) {
+      failSearch(search);
+    } else {
+      search.onResult().accept(result);
+    }
+  }
+
   /** Limits the searches whose results are not decided yet, and queues the others. */
   private final class Window {
     private final int size;
@@ -115,23 +184,14 @@ final class PathSearchQueue {
       runningWeight += weight;
       long deadlineNanos = search.pending().searchDeadlineNanos;
       searchPool.execute(() -> {
-        BooleanSupplier isExpired = () -> scheduler.getNanos() > deadlineNanos;
-        T result =
-            isExpired.getAsBoolean()
-                ? null
-                : SearchBudget.runWithinBudget(
-                    isExpired, () -> search.computation().apply(pathSearch));
+        T result = computeResult(search, deadlineNanos);
         scheduler.execute(() -> finishSearch(search, weight, result));
       });
     }
 
     private <T> void finishSearch(Search<T> search, int weight, @Nullable T result) {
       runningWeight -= weight;
-      if (result == null) {
-        failSearch(search);
-      } else {
-        search.onResult().accept(result);
-      }
+      reportResult(search, result);
       scheduleStart();
     }
 

@@ -3,7 +3,6 @@ package org.netquorum.reservation.admission;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,6 +63,7 @@ final class PreemptionPlanner {
   private final PathSearch search;
   private final PathRules pathRules;
   private final SwitchStateTable switchStates;
+  private final VictimIndex victimIndex;
 
   PreemptionPlanner(DecisionLog log, PathSearch search, SwitchStateTable switchStates) {
     this.log = log;
@@ -71,6 +71,7 @@ final class PreemptionPlanner {
     this.switchStates = switchStates;
     state = log.getState();
     pathRules = new PathRules(log, search::getVerifiedMtuBytes);
+    victimIndex = new VictimIndex(state, this::isResponsive);
   }
 
   /** Returns the winner for the primary path of {@code record}, which is broken or down. */
@@ -115,23 +116,20 @@ final class PreemptionPlanner {
     if (outcome != Outcome.APPLIED) {
       return new Refusal(outcome);
     }
-    var selector = new VictimSelector(state, winner.path(), this::canConfirm);
+    var selector = new VictimSelector(state, victimIndex, winner.path());
     VictimSelector.ShortLink shortLink =
         selector.selectVictims(
             listDirectedLinks(winner.path(), found.route()), found.victimPriority());
     return shortLink == null ? new Eviction(found.route(), selector) : new Shortage(shortLink);
   }
 
-  /** Counting on a record that is stuck would break the other victims at each retry, in vain. */
+  /** Frees the memory that earlier plans have left for later ones. */
+  void clearVictimIndex() {
+    victimIndex.clear();
+  }
+
   boolean canConfirm(EncodedRecord record) {
-    if (!isResponsive(record.getSource())
-        || (record.isBidirectional() && !isResponsive(record.getDestination()))) {
-      return false;
-    }
-    return record.getPathCount() <= record.getLegCount()
-        || Arrays.stream(record.decode().getCurrentLinks())
-            .map(state.getInventory()::getTarget)
-            .allMatch(this::isResponsive);
+    return LinkVictims.canConfirm(record, state.getInventory(), this::isResponsive);
   }
 
   private boolean isResponsive(int switchIndex) {
@@ -154,15 +152,12 @@ final class PreemptionPlanner {
   }
 
   /**
-   * Moves each victim, or marks it down. The winner's bandwidth must be held.
-   *
-   * @param endDecision receives each victim as it was, and must end the open decision
+   * Returns the action that moves one victim of {@code selector}, or marks it down. The winner's
+   * bandwidth must be held, and the caller must end each decision.
    */
-  void evictVictims(
-      MemoryBudget budget, VictimSelector selector, Consumer<ReservationRecord> endDecision) {
+  Consumer<ReservationRecord> createEvictor(MemoryBudget budget, VictimSelector selector) {
     BooleanSupplier isExhausted = SearchBudget.createSwitchBudget(DETOUR_SEARCH_SWITCH_COUNT);
-    for (int slot : selector.listVictimSlots()) {
-      ReservationRecord victim = Objects.requireNonNull(state.getRecord(slot));
+    return victim -> {
       Route detour = selector.findRemainingPath(victim, search);
       if (detour == null && !isExhausted.getAsBoolean()) {
         detour = SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));
@@ -171,10 +166,9 @@ final class PreemptionPlanner {
           || pathRules.moveRecord(
                   budget, victim, victim.bandwidthMbps(), List.of(detour), /* isAwaited= */ false)
               != Outcome.APPLIED) {
-        log.getWriter().addMarkDown(slot, DownReason.PREEMPTED);
+        log.getWriter().addMarkDown(victim.slot(), DownReason.PREEMPTED);
       }
-      endDecision.accept(victim);
-    }
+    };
   }
 
   private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {

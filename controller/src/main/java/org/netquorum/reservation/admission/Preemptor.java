@@ -1,6 +1,10 @@
 package org.netquorum.reservation.admission;
 
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,7 +15,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.FlowCacheLag;
+import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.admission.PreemptionPlanner.Eviction;
 import org.netquorum.reservation.admission.PreemptionPlanner.Refusal;
@@ -41,6 +47,14 @@ final class Preemptor {
   private static final long VICTIM_TIMEOUT_NANOS = 3_000_000_000L + FlowCacheLag.MAX.toNanos();
 
   private static final long POLL_PERIOD_NANOS = 5_000_000L;
+
+  /** A poll visits each hold, so this keeps the polls to a fraction of the thread. */
+  private static final long POLL_PERIOD_NANOS_PER_HOLD = 5_000L;
+
+  /** Bounds the time for which evictions keep the thread from other proposals. */
+  private static final int VICTIMS_PER_POLL = 1024;
+
+  private static final long VICTIM_INDEX_LIFETIME_NANOS = 10_000_000_000L;
   private static final int MAX_HOLD_COUNT = 4096;
   private static final int MAX_DEFERRED_COUNT = 1 << 16;
 
@@ -69,10 +83,13 @@ final class Preemptor {
     /** Those of the winner and the victims. */
     final List<String> ids = new ArrayList<>();
 
+    /** One task per victim that is not decided yet. */
+    final ArrayDeque<Runnable> evictions = new ArrayDeque<>(0);
+
     final List<Runnable> deferredTasks = new ArrayList<>();
     long deadlineNanos;
 
-    /** The highest sum so far of the free bandwidth that the links have for the winner. */
+    /** The highest sum of the links' free bandwidth since an earlier winner took some. */
     long freeMbps = Long.MIN_VALUE;
 
     boolean hasEnded;
@@ -99,6 +116,13 @@ final class Preemptor {
   private List<Hold> holds = new ArrayList<>();
   private int deferredCount;
   private boolean isPollScheduled;
+  private boolean isIndexExpiryScheduled;
+
+  /** The victims that may be decided before the next poll. It is 0 while a hold has evictions. */
+  private int victimAllowance = VICTIMS_PER_POLL;
+
+  /** The retries of the winners that have a route, and wait until {@link #canAddHold}. */
+  private final ArrayDeque<Runnable> waitingWinners = new ArrayDeque<>();
 
   Preemptor(
       DecisionLog log,
@@ -153,11 +177,17 @@ final class Preemptor {
     if (progress.finalOutcome != null) {
       return progress.finalOutcome;
     }
-    if (holds.size() >= MAX_HOLD_COUNT) {
+    if (waitingWinners.size() >= MAX_DEFERRED_COUNT
+        || (holds.size() >= MAX_HOLD_COUNT && !pending.proposal.hasRestore())) {
       return Outcome.RELEASE_UNCONFIRMED;
     }
     PreemptiveSearch.Result found = progress.found;
+    if (found != null && !canAddHold()) {
+      deferWinner(pending, progress, found, retry);
+      return null;
+    }
     progress.found = null;
+    scheduleIndexExpiry();
     boolean isDryRun = pending.proposal.getRequest().getDryRun();
     switch (found == null ? null : planner.planPreemption(winner, found)) {
       case null -> {}
@@ -174,14 +204,8 @@ final class Preemptor {
         progress.finalOutcome = Outcome.RELEASE_UNCONFIRMED;
         Hold hold =
             addHold(winner.id(), new Hold(winner.path(), route, retry, /* predecessor= */ null));
-        planner.evictVictims(
-            pending.getMemoryBudget(),
-            selector,
-            victim -> {
-              addId(hold, victim.id());
-              log.addKey(ReservationKeys.hashId(victim.id()));
-              log.endDecision(DecisionCause.PREEMPTION, pending);
-            });
+        addEvictions(hold, pending, selector);
+        runEvictions(hold);
         return null;
       }
       case Shortage(VictimSelector.ShortLink shortLink) -> {
@@ -201,7 +225,7 @@ final class Preemptor {
       }
     }
     boolean isSearching =
-        searches.<Optional<PreemptiveSearch.Result>>trySearch(
+        searches.<Optional<PreemptiveSearch.Result>>trySearchForPreemption(
             pending,
             search -> Optional.ofNullable(winner.findRoute(progress.search, search, bookings)),
             result -> {
@@ -211,6 +235,63 @@ final class Preemptor {
             },
             () -> retry.accept(null));
     return isSearching ? null : Outcome.RELEASE_UNCONFIRMED;
+  }
+
+  /** A selection must see the victims of all earlier ones as decided. */
+  private boolean canAddHold() {
+    return victimAllowance > 0 && holds.size() < MAX_HOLD_COUNT;
+  }
+
+  private void deferWinner(
+      PendingProposal pending,
+      Progress progress,
+      PreemptiveSearch.Result found,
+      Consumer<@Nullable Route> retry) {
+    pending.searchCount = 0;
+    waitingWinners.add(() -> {
+      if (!searches.getPathSearch().areLinksUp(Routes.getAllLinks(found.route()))) {
+        progress.found = null;
+      }
+      retry.accept(null);
+    });
+    schedulePoll();
+  }
+
+  private void scheduleIndexExpiry() {
+    if (!isIndexExpiryScheduled) {
+      isIndexExpiryScheduled = true;
+      scheduler.schedule(
+          VICTIM_INDEX_LIFETIME_NANOS,
+          () -> {
+            isIndexExpiryScheduled = false;
+            planner.clearVictimIndex();
+          });
+    }
+  }
+
+  /** A victim may be released, or moved by an inventory change, before its task runs. */
+  private void addEvictions(Hold hold, PendingProposal pending, VictimSelector selector) {
+    Consumer<ReservationRecord> evictor =
+        planner.createEvictor(pending.getMemoryBudget(), selector);
+    for (int slot : selector.listVictimSlots()) {
+      String id = Objects.requireNonNull(state.viewRecord(slot)).decodeId();
+      addId(hold, id);
+      hold.evictions.add(() -> {
+        EncodedRecord victim = state.viewRecord(state.findSlot(id));
+        if (victim != null && selector.isStillVictim(victim)) {
+          evictor.accept(victim.decode());
+          log.addKey(ReservationKeys.hashId(id));
+          log.endDecision(DecisionCause.PREEMPTION, pending);
+        }
+      });
+    }
+  }
+
+  private void runEvictions(Hold hold) {
+    while (victimAllowance > 0 && !hold.evictions.isEmpty()) {
+      victimAllowance--;
+      hold.evictions.removeFirst().run();
+    }
   }
 
   /**
@@ -226,17 +307,22 @@ final class Preemptor {
 
   private Hold addHold(String id, Hold hold) {
     addId(hold, id);
-    extendDeadline(hold);
+    extendDeadline(hold, IntSet.of());
     keepHold(hold);
+    schedulePoll();
     return hold;
   }
 
   private void keepHold(Hold hold) {
     holds.add(hold);
     planner.changeHeldBandwidth(hold.path, hold.route, 1);
+  }
+
+  private void schedulePoll() {
     if (!isPollScheduled) {
       isPollScheduled = true;
-      scheduler.schedule(POLL_PERIOD_NANOS, this::pollHolds);
+      scheduler.schedule(
+          Math.max(POLL_PERIOD_NANOS, POLL_PERIOD_NANOS_PER_HOLD * holds.size()), this::pollHolds);
     }
   }
 
@@ -245,13 +331,18 @@ final class Preemptor {
     holdsById.put(id, hold);
   }
 
-  /** A switch confirms many victims one after another, so each gain restarts the timeout. */
-  private void extendDeadline(Hold hold) {
+  /**
+   * A switch confirms many victims one after another, so each gain restarts the timeout. Earlier
+   * winners take the first gains, on {@code servedLinks}.
+   */
+  private void extendDeadline(Hold hold, IntSet servedLinks) {
     long freeMbps = 0;
+    boolean hasAdvanced = false;
     for (int link : hold.directedLinks) {
       freeMbps += Math.min(hold.path.bandwidthMbps(), state.getBookings().getFreeMbps(link));
+      hasAdvanced |= servedLinks.contains(link);
     }
-    if (freeMbps > hold.freeMbps) {
+    if (freeMbps > hold.freeMbps || hasAdvanced) {
       hold.freeMbps = freeMbps;
       hold.deadlineNanos = scheduler.getNanos() + VICTIM_TIMEOUT_NANOS;
     }
@@ -266,6 +357,7 @@ final class Preemptor {
     List<Hold> waiting = holds;
     List<Hold> successors = new ArrayList<>();
     List<Runnable> deferredTasks = new ArrayList<>();
+    IntSet servedLinks = new IntOpenHashSet();
     holds = new ArrayList<>();
     waiting.forEach(hold -> planner.changeHeldBandwidth(hold.path, hold.route, -1));
     for (Hold hold : waiting) {
@@ -273,7 +365,7 @@ final class Preemptor {
       boolean fits =
           Arrays.stream(Routes.getAllLinks(hold.route))
               .allMatch(link -> bookings.hasCapacity(link, hold.path));
-      extendDeadline(hold);
+      extendDeadline(hold, servedLinks);
       hold.hasEnded =
           hold.predecessor == null
               ? fits || scheduler.getNanos() - hold.deadlineNanos >= 0
@@ -285,14 +377,27 @@ final class Preemptor {
       hold.ids.forEach(id -> holdsById.remove(id, hold));
       deferredTasks.addAll(hold.deferredTasks);
       if (hold.predecessor == null) {
+        if (fits) {
+          servedLinks.addAll(IntList.of(hold.directedLinks));
+        }
         hold.retry.accept(fits ? hold.route : null);
       } else {
         successors.add(hold);
       }
     }
-    // The selection of their victims must see all holds.
+    // Detours and the selection of victims must see all holds.
+    if (log.isWritable()) {
+      victimAllowance = VICTIMS_PER_POLL;
+      holds.forEach(this::runEvictions);
+    }
     successors.forEach(hold -> hold.retry.accept(null));
+    while (canAddHold() && !waitingWinners.isEmpty()) {
+      waitingWinners.removeFirst().run();
+    }
     deferredCount -= deferredTasks.size();
     deferredTasks.forEach(Runnable::run);
+    if (!holds.isEmpty() || !waitingWinners.isEmpty()) {
+      schedulePoll();
+    }
   }
 }

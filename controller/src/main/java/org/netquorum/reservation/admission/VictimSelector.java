@@ -1,21 +1,24 @@
 package org.netquorum.reservation.admission;
 
+import static org.netquorum.model.DemandOptions.LOWEST_PRIORITY;
+
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongBidirectionalIterator;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.LegRole;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.reservation.state.LinkBookings;
@@ -27,41 +30,35 @@ import org.netquorum.reservation.wire.Route;
 /**
  * Selects the reservations that must leave the links of one path: the lowest priorities first, and
  * within one priority those that keep a standby or primary path, and then few and small ones. The
- * path would not fit if any one of them stayed.
+ * path would not fit if any one of them stayed. The cost follows the number of victims, and a
+ * failure selects none.
  */
 final class VictimSelector {
-  /** Bounds the decisions of one preemption. */
-  static final int MAX_VICTIM_COUNT = 1024;
+  private static final long NO_KEY = -1;
 
   /** {@code victimPriority} is the one that the link needs, or the winner's if none suffices. */
   record ShortLink(int link, int victimPriority) {}
 
   /**
-   * A reservation that may be preempted, with the short links of its current paths. The highest
-   * {@code rank} goes first.
+   * A selected reservation, with the short links of its current paths. The highest {@code rank} is
+   * selected first.
    */
-  private record Candidate(int slot, int rank, long bandwidthMbps, IntList links) {}
-
-  private static final Comparator<Candidate> BY_BANDWIDTH =
-      Comparator.comparingLong(Candidate::bandwidthMbps).thenComparingInt(Candidate::slot);
+  private record Victim(int slot, int rank, long bandwidthMbps, IntList links) {}
 
   private final ReplicaState state;
+  private final VictimIndex index;
   private final PathRequirement path;
-  private final int winnerSlot;
-  private final Predicate<EncodedRecord> canConfirm;
 
   /** By directed link: the bandwidth that it lacks, without that of {@link #victims}. */
   private final Int2LongMap missingMbps = new Int2LongLinkedOpenHashMap();
 
-  private final Int2ObjectLinkedOpenHashMap<Candidate> candidatesBySlot =
-      new Int2ObjectLinkedOpenHashMap<>();
-  private final List<Candidate> victims = new ArrayList<>();
+  private final List<Victim> victims = new ArrayList<>();
+  private final IntSet selectedSlots = new IntOpenHashSet();
 
-  VictimSelector(ReplicaState state, PathRequirement path, Predicate<EncodedRecord> canConfirm) {
+  VictimSelector(ReplicaState state, VictimIndex index, PathRequirement path) {
     this.state = state;
+    this.index = index;
     this.path = path;
-    winnerSlot = path.stored() == null ? -1 : path.stored().slot();
-    this.canConfirm = canConfirm;
   }
 
   /**
@@ -76,24 +73,59 @@ final class VictimSelector {
         missingMbps.put(link, mbps);
       }
     }
-    for (int link : missingMbps.keySet().toIntArray()) {
-      state.getIndex().forEachOnLink(link, slot -> addRecord(link, slot));
+    int[] shortLinks = missingMbps.keySet().toIntArray();
+    index.loadLinks(shortLinks);
+    // The winner is no victim, and shares all that it books.
+    EncodedRecord winner = viewWinner();
+    index.replaceRecord(winner, null);
+    for (int link : shortLinks) {
+      long ownMbps = winner == null ? 0 : LinkVictims.getBookedMbps(winner, link);
+      missingMbps.mergeLong(link, -ownMbps - index.getVictims(link).getRetiringMbps(), Long::sum);
     }
+    ShortLink shortLink = findShortLink(shortLinks, victimPriority);
+    if (shortLink == null) {
+      Arrays.stream(shortLinks).forEach(link -> coverLink(link, victimPriority));
+      // A later victim may cover the link of an earlier one too.
+      victims.sort(
+          Comparator.comparingInt(Victim::rank)
+              .thenComparingLong(Victim::bandwidthMbps)
+              .thenComparingInt(Victim::slot));
+      victims.removeIf(this::tryExempt);
+    }
+    index.replaceRecord(null, viewWinner());
+    return shortLink;
+  }
 
-    for (int link : missingMbps.keySet().toIntArray()) {
-      int priority = coverLink(link);
+  private @Nullable EncodedRecord viewWinner() {
+    return path.stored() == null ? null : state.viewRecord(path.stored().slot());
+  }
+
+  private @Nullable ShortLink findShortLink(int[] links, int victimPriority) {
+    for (int link : links) {
+      int priority = PreemptiveSearch.NO_VICTIM_PRIORITY;
+      for (long mbps = missingMbps.get(link); mbps > 0 && priority > path.getPriority(); ) {
+        priority--;
+        mbps -= index.getVictims(link).getReservedMbps(priority);
+      }
       if (priority < victimPriority) {
         return new ShortLink(link, priority);
       }
     }
-    // A later victim may cover the link of an earlier one too.
-    victims.sort(Comparator.comparingInt(Candidate::rank).thenComparing(BY_BANDWIDTH));
-    victims.removeIf(this::tryExempt);
     return null;
   }
 
+  /** Returns whether the winner may, and must, still preempt a record that was selected earlier. */
+  boolean isStillVictim(EncodedRecord record) {
+    return record.getPriority() > path.getPriority() && !listShortLinks(record).isEmpty();
+  }
+
+  private IntList listShortLinks(EncodedRecord record) {
+    return IntArrayList.toList(
+        missingMbps.keySet().intStream().filter(link -> LinkVictims.reservesLink(record, link)));
+  }
+
   int[] listVictimSlots() {
-    return victims.stream().mapToInt(Candidate::slot).toArray();
+    return victims.stream().mapToInt(Victim::slot).toArray();
   }
 
   /**
@@ -122,72 +154,83 @@ final class VictimSelector {
             current -> Arrays.stream(current.links()).noneMatch(link -> isShortLink(victim, link)));
   }
 
-  /** Only a confirmation frees bandwidth. */
-  private void addRecord(int link, int slot) {
-    EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
-    long bookedMbps = 0;
-    long reservedMbps = 0;
-    for (int other = record.getFirstPath();
-        other < record.getLength();
-        other = record.getNextPath(other)) {
-      if (record.crossesLink(other, link)) {
-        bookedMbps = Math.max(bookedMbps, record.getBookedMbps(other));
-        reservedMbps = record.isCurrentPath(other) ? record.getBandwidthMbps() : reservedMbps;
-      }
-    }
-    if (slot == winnerSlot) {
-      missingMbps.mergeLong(link, -bookedMbps, Long::sum);
-    } else if (canConfirm.test(record)) {
-      missingMbps.mergeLong(link, reservedMbps - bookedMbps, Long::sum);
-      if (reservedMbps > 0 && record.getPriority() > path.getPriority()) {
-        candidatesBySlot
-            .computeIfAbsent(
-                slot,
-                _ ->
-                    new Candidate(
-                        slot, computeRank(record), record.getBandwidthMbps(), new IntArrayList()))
-            .links()
-            .add(link);
-      }
+  private boolean keepsPath(int slot) {
+    return listExemptPaths(Objects.requireNonNull(state.getRecord(slot))).findAny().isPresent();
+  }
+
+  private void coverLink(int link, int victimPriority) {
+    for (int priority = LOWEST_PRIORITY; priority >= victimPriority; priority--) {
+      LongSortedSet protectedKeys = index.getVictims(link).getKeys(priority, true);
+      LongSortedSet unprotectedKeys = index.getVictims(link).getKeys(priority, false);
+      addVictims(
+          link,
+          2 * priority + 1,
+          List.of(protectedKeys),
+          slot -> !selectedSlots.contains(slot) && keepsPath(slot));
+      addVictims(
+          link,
+          2 * priority,
+          List.of(protectedKeys, unprotectedKeys),
+          slot -> !selectedSlots.contains(slot));
     }
   }
 
-  private int computeRank(EncodedRecord record) {
-    boolean keepsPath =
-        record.isLegActive(LegRole.FORWARD_STANDBY)
-            && listExemptPaths(record.decode()).findAny().isPresent();
-    return 2 * record.getPriority() + (keepsPath ? 1 : 0);
+  /** Selects the largest candidates until one suffices, and then the smallest that does. */
+  private void addVictims(
+      int link, int rank, List<LongSortedSet> keySets, IntPredicate isCandidate) {
+    long key = Long.MAX_VALUE;
+    while (missingMbps.get(link) > 0) {
+      key = findPreviousKey(keySets, key, isCandidate);
+      if (key == NO_KEY) {
+        return;
+      }
+      long sufficientKey = LinkVictims.createKey(missingMbps.get(link), /* slot= */ 0);
+      if (LinkVictims.getBandwidthMbps(key) >= missingMbps.get(link)) {
+        key = findFirstKey(keySets, sufficientKey, key, isCandidate);
+      }
+      int slot = LinkVictims.getSlot(key);
+      IntList links = listShortLinks(Objects.requireNonNull(state.viewRecord(slot)));
+      var victim = new Victim(slot, rank, LinkVictims.getBandwidthMbps(key), links);
+      selectedSlots.add(slot);
+      victims.add(victim);
+      addMissing(victim, -victim.bandwidthMbps());
+    }
   }
 
-  /**
-   * Returns the highest priority that it takes, or the winner's if the link still lacks bandwidth.
-   */
-  private int coverLink(int link) {
-    int highestPriority = PreemptiveSearch.NO_VICTIM_PRIORITY;
-    List<Candidate> onLink =
-        candidatesBySlot.values().stream()
-            .filter(candidate -> candidate.links().contains(link))
-            .toList();
-    for (int rank : onLink.stream().map(Candidate::rank).distinct().sorted().toList().reversed()) {
-      TreeSet<Candidate> remaining = new TreeSet<>(BY_BANDWIDTH);
-      onLink.stream().filter(candidate -> candidate.rank() == rank).forEach(remaining::add);
-      while (missingMbps.get(link) > 0
-          && !remaining.isEmpty()
-          && victims.size() < MAX_VICTIM_COUNT) {
-        Candidate smallestSufficient =
-            remaining.ceiling(new Candidate(-1, rank, missingMbps.get(link), IntList.of()));
-        Candidate victim = smallestSufficient == null ? remaining.last() : smallestSufficient;
-        remaining.remove(victim);
-        candidatesBySlot.remove(victim.slot());
-        victims.add(victim);
-        highestPriority = rank / 2;
-        addMissing(victim, -victim.bandwidthMbps());
+  /** Returns the largest key of a candidate below {@code endKey}, or {@link #NO_KEY}. */
+  private static long findPreviousKey(
+      List<LongSortedSet> keySets, long endKey, IntPredicate isCandidate) {
+    long foundKey = NO_KEY;
+    for (LongSortedSet keys : keySets) {
+      for (LongBidirectionalIterator iterator = keys.iterator(endKey - 1);
+          iterator.hasPrevious(); ) {
+        long key = iterator.previousLong();
+        if (key < foundKey || isCandidate.test(LinkVictims.getSlot(key))) {
+          foundKey = Math.max(foundKey, key);
+          break;
+        }
       }
     }
-    return missingMbps.get(link) <= 0 ? highestPriority : path.getPriority();
+    return foundKey;
   }
 
-  private boolean tryExempt(Candidate victim) {
+  /** Returns the smallest key of a candidate from {@code startKey}. {@code lastKey} must be one. */
+  private static long findFirstKey(
+      List<LongSortedSet> keySets, long startKey, long lastKey, IntPredicate isCandidate) {
+    long foundKey = lastKey;
+    for (LongSortedSet keys : keySets) {
+      for (LongBidirectionalIterator iterator = keys.iterator(startKey - 1); iterator.hasNext(); ) {
+        long key = iterator.nextLong();
+        if (key >= foundKey || isCandidate.test(LinkVictims.getSlot(key))) {
+          foundKey = Math.min(foundKey, key);
+          break;
+        }
+      }
+    }
+    return foundKey;
+  }
+
+  private boolean tryExempt(Victim victim) {
     boolean isExempt =
         victim
             .links()
@@ -199,7 +242,7 @@ final class VictimSelector {
     return isExempt;
   }
 
-  private void addMissing(Candidate victim, long mbps) {
+  private void addMissing(Victim victim, long mbps) {
     victim.links().forEach(link -> missingMbps.mergeLong(link, mbps, Long::sum));
   }
 }

@@ -70,6 +70,8 @@ final class RecordStore {
 
   private int unconfirmedCount;
 
+  ReplicaState.@Nullable RecordListener listener;
+
   RecordStore(int linkLabelCount) {
     linkLabels = new LabelAllocator(FIRST_LINK_LABEL, linkLabelCount, this::findLinkLabels);
     size = new StateSize();
@@ -351,6 +353,9 @@ final class RecordStore {
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     index.replaceRecord(slot, before, after);
     replaceUnindexed(slot, before, after);
+    if (listener != null) {
+      listener.onRecordReplaced(before, after);
+    }
   }
 
   private void replaceUnindexed(

@@ -41,6 +41,12 @@ import org.netquorum.reservation.wire.InventoryChunk;
  * thread has a {@link #copy} that is ahead of it.
  */
 public final class ReplicaState {
+  /** Maintains an index outside the state. */
+  public interface RecordListener {
+    /** Null stands for no record. The views are valid during the call. */
+    void onRecordReplaced(@Nullable EncodedRecord before, @Nullable EncodedRecord after);
+  }
+
   /** The time stops for at most this long. It is below the gap between two failures of a link. */
   private static final long MAX_CLOCK_SKEW_MILLIS = 5000;
 
@@ -219,6 +225,11 @@ public final class ReplicaState {
 
   public ReservationIndex getIndex() {
     return store.index;
+  }
+
+  /** Replaces the only listener. A copy of this state has none. */
+  public void setRecordListener(@Nullable RecordListener listener) {
+    store.listener = listener;
   }
 
   public boolean hasPerHopPaths() {
