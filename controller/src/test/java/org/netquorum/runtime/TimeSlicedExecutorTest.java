@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TimeSlicedExecutorTest {
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
   private final List<String> events = new ArrayList<>();
   private long nowNanos;
+  private long pollNanos;
   private final TimeSlicedExecutor executor =
       new TimeSlicedExecutor(
           new Scheduler() {
@@ -26,7 +28,10 @@ class TimeSlicedExecutorTest {
 
             @Override
             public void schedule(long delayNanos, Runnable task) {
-              loopTasks.add(() -> events.add("poll"));
+              loopTasks.add(() -> {
+                events.add("poll");
+                nowNanos += pollNanos;
+              });
               loopTasks.add(task);
             }
           });
@@ -53,6 +58,22 @@ class TimeSlicedExecutorTest {
     submitTask("f", false, 600);
     runLoop();
     assertEquals(List.of("a", "b", "poll", "c", "d", "poll", "e", "f"), events);
+  }
+
+  @Test
+  void tasksGetAThirdOfAThreadWhosePollsTakeLong() {
+    pollNanos = 40_000_000;
+    IntStream.range(0, 1000).forEach(_ -> submitTask("task", false, 1000));
+    runLoop();
+    assertEquals(3000, nowNanos / 1_000_000);
+  }
+
+  @Test
+  void sliceAfterAPauseOfTheThreadIsBounded() {
+    pollNanos = 10_000_000_000L;
+    List.of("a", "b", "c", "d").forEach(name -> submitTask(name, false, 20_000));
+    runLoop();
+    assertEquals(List.of("a", "poll", "b", "c", "poll", "d"), events);
   }
 
   @Test
