@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.model.SwitchCondition;
+import org.netquorum.reservation.ReservationCounters.Counter;
 import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.Request;
 import org.netquorum.runtime.ClientId;
@@ -333,6 +338,104 @@ class WriteQueueTest {
     assertReserveStartsAtOnce("a", "b");
     assertFalse(blocked.getFirst().isDone());
     blocked.forEach(reply -> cluster.assertRefused(Reason.STALE_VIEW, reply));
+  }
+
+  @Test
+  void writesThatWaitForAFreshViewHoldNoSlotAndQueueForTheWindowAgain() {
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(2, LinkState.STALE);
+    var blocked = submitBurst("c", "e");
+    assertEquals(0, getQueuedCount());
+    assertReserveStartsAtOnce("a", "b");
+
+    cluster.setLinkState(2, LinkState.UP);
+    cluster.advanceMillis(50);
+    assertTrue(blocked.getFirst().isDone());
+    assertTrue(getQueuedCount() > 0);
+    cluster.confirmsIngress = true;
+    blocked.forEach(cluster::await);
+  }
+
+  @Test
+  void writeWaitsForAFreshViewForOneAndAHalfSeconds() {
+    cluster.setLinkState(2, LinkState.STALE);
+    var reply = submitReserve("c", "e");
+    cluster.advanceMillis(1490);
+    assertFalse(reply.isDone());
+    cluster.advanceMillis(30);
+    assertTrue(reply.isDone());
+    cluster.assertRefused(Reason.STALE_VIEW, reply);
+  }
+
+  @Test
+  void writeRepeatsNoSearchWhileAnEndpointHasNoOwnerThatReportsIt() {
+    cluster.linkStates.staleSwitchIndex = cluster.getState().getInventory().findSwitch("e");
+    cluster.setLinkState(2, LinkState.STALE);
+    var reply = submitReserve("c", "e");
+    cluster.advanceMillis(1200);
+    assertEquals(1, cluster.replicas.getFirst().manager.getCounters().getCount(Counter.STALE_VIEW));
+
+    cluster.linkStates.staleSwitchIndex = -1;
+    cluster.setLinkState(2, LinkState.UP);
+    cluster.advanceMillis(30);
+    assertTrue(reply.resultNow().isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void committedWritesLeaveTheWindowIfAnOwnerHasFailedButNotIfItIsLate(boolean hasFailed) {
+    cluster.confirmsIngress = false;
+    submitBurst("c", "e");
+    if (hasFailed) {
+      cluster.setLinkState(2, LinkState.STALE);
+    } else {
+      cluster.linkStates.setLate(true);
+    }
+    cluster.advanceMillis(400);
+    assertEquals(hasFailed, getQueuedCount() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5000, 1"})
+  void overdueWritesLeaveTheWindowDuringATakeover(int takeoverAgeMillis, int expectedQueueSign) {
+    MovableOwners owners = new MovableOwners();
+    cluster.replicas.getFirst().manager.setOwners(owners);
+    cluster.advanceMillis(1);
+    owners.moveSwitch(cluster.getState().getInventory().findSwitch("d"));
+    owners.moveSwitch(cluster.getState().getInventory().findSwitch("e"));
+    cluster.advanceMillis(takeoverAgeMillis);
+    cluster.confirmsIngress = false;
+    submitBurst("c", "e");
+    cluster.advanceMillis(400);
+    assertEquals(expectedQueueSign, Integer.signum(getQueuedCount()));
+
+    // The exemptions of a takeover are limited, so the window still bounds the backlog.
+    submitBurst("c", "e");
+    cluster.advanceMillis(1000);
+    assertTrue(getQueuedCount() > 0);
+  }
+
+  private static final class MovableOwners implements OwnerTable {
+    private final List<Consumer<int[]>> listeners = new ArrayList<>();
+
+    void moveSwitch(int switchIndex) {
+      listeners.forEach(listener -> listener.accept(new int[] {switchIndex}));
+    }
+
+    @Override
+    public Owner getOwner(int switchIndex) {
+      return Owner.NONE;
+    }
+
+    @Override
+    public int getFirstMeterId() {
+      return 1;
+    }
+
+    @Override
+    public void addListener(Consumer<int[]> listener) {
+      listeners.add(listener);
+    }
   }
 
   private void createChain() {

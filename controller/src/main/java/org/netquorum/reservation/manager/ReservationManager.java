@@ -235,6 +235,7 @@ public final class ReservationManager {
   /** See {@link Restorer#setOwners}. */
   public void setOwners(OwnerTable owners) {
     restorer.setOwners(owners);
+    scheduler.execute(() -> owners.addListener(writes::onOwnersChanged));
   }
 
   /** See {@link WriteDispatcher#submitWrite}. Callable from any thread. */

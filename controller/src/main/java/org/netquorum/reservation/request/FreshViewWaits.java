@@ -2,17 +2,27 @@ package org.netquorum.reservation.request;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.netquorum.model.Demand;
+import org.netquorum.model.SwitchState;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.runtime.Scheduler;
 
 /**
  * The writes whose search needs links without a fresh state. Such a search is long, and overload is
- * a common cause, so it is repeated only after a backoff, or as soon as it is known to succeed.
+ * a common cause, so it is repeated only as soon as it is known to succeed, or after a backoff if
+ * it can succeed.
  */
 final class FreshViewWaits {
   private static final long POLL_NANOS = 10_000_000L;
 
-  private record Wait(int[] links, long arrivalNanos, long deadlineNanos, Runnable retry) {}
+  private record Wait(
+      Demand demand,
+      int @Nullable [] links,
+      long arrivalNanos,
+      long backoffEndNanos,
+      long deadlineNanos,
+      Runnable retry) {}
 
   private final Scheduler scheduler;
   private final PathPlanner planner;
@@ -24,11 +34,27 @@ final class FreshViewWaits {
   }
 
   /**
-   * Runs {@code retry} once, when all {@code links} are up for a write that had arrived by {@code
-   * arrivalNanos}, or after {@code backoffNanos}.
+   * Runs {@code retry} once, at the first of these events.
+   *
+   * <ul>
+   *   <li>All {@code links} are up for a write that had arrived by {@code arrivalNanos}.
+   *   <li>{@code backoffNanos} have passed, and both endpoints of {@code demand} may be usable.
+   *   <li>{@code timeoutNanos} have passed.
+   * </ul>
+   *
+   * @param links a path that lacks only a fresh view, or null if none is known
    */
-  void addWait(int[] links, long arrivalNanos, long backoffNanos, Runnable retry) {
-    addWait(new Wait(links, arrivalNanos, scheduler.getNanos() + backoffNanos, retry));
+  void addWait(
+      Demand demand,
+      int @Nullable [] links,
+      long arrivalNanos,
+      long backoffNanos,
+      long timeoutNanos,
+      Runnable retry) {
+    long nowNanos = scheduler.getNanos();
+    addWait(
+        new Wait(
+            demand, links, arrivalNanos, nowNanos + backoffNanos, nowNanos + timeoutNanos, retry));
   }
 
   private void addWait(Wait wait) {
@@ -41,14 +67,33 @@ final class FreshViewWaits {
   private void pollWaits() {
     long nowNanos = scheduler.getNanos();
     List<Wait> polled = waits;
-    waits = new ArrayList<>();
+    waits = new ArrayList<>(polled.size());
     for (Wait wait : polled) {
-      if (nowNanos - wait.deadlineNanos() >= 0
-          || planner.withAgesAt(wait.arrivalNanos()).areLinksUp(wait.links())) {
+      if (nowNanos - wait.deadlineNanos() >= 0 || maySucceed(wait, nowNanos)) {
         wait.retry().run();
       } else {
         addWait(wait);
       }
     }
+  }
+
+  private boolean maySucceed(Wait wait, long nowNanos) {
+    int[] links = wait.links();
+    if (links != null
+        && (isSilent(wait.demand().source(), links[0])
+            || isSilent(wait.demand().destination(), links[links.length - 1]))) {
+      return false;
+    }
+    return nowNanos - wait.backoffEndNanos() >= 0
+        || (links != null && planner.withAgesAt(wait.arrivalNanos()).areLinksUp(links));
+  }
+
+  /**
+   * Returns whether the switch at one end of {@code link} is unreachable, or stale without the late
+   * report of a live owner that would give {@code link} a state.
+   */
+  private boolean isSilent(int switchIndex, int link) {
+    return planner.getSwitchStates().getSwitchState(switchIndex) != SwitchState.REACHABLE
+        && planner.getLinkStates().getReportedState(link).isUncertain();
   }
 }

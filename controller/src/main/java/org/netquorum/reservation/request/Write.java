@@ -59,6 +59,9 @@ final class Write implements ProposalTracker.Proposer {
   private static final long LEADER_POLL_NANOS = 10_000_000L;
   private static final long RETRY_DELAY_NANOS = 100_000_000L;
 
+  /** A search that fails across stale regions visits all switches on its side of them. */
+  private static final long LONG_SEARCH_RETRY_DELAY_NANOS = 500_000_000L;
+
   private enum Phase {
     /** In the scheduler's queue, or in its first {@link SearchJob}. */
     QUEUED,
@@ -113,7 +116,7 @@ final class Write implements ProposalTracker.Proposer {
     log = context.log();
     state = context.state();
     keys = WriteKeys.computeKeys(request);
-    permit = new WritePermit(context, dispatcher.getSwitchLimits(), client, request);
+    permit = new WritePermit(context, dispatcher.getSwitchLimits(), dispatcher.getTakeovers(), client, request);
     attempts = new WriteAttempts(context, request, start, keys.historyKey());
     reply = new WriteReply(context, request, keys, permit, start.nanos(), future);
   }
@@ -126,15 +129,17 @@ final class Write implements ProposalTracker.Proposer {
     return reply.isSent();
   }
 
+  String describeProgress() {
+    return permit.isHeld() ? phase.name() : phase + " without a slot";
+  }
+
   boolean hasEnded() {
     return isAnswered() && !permit.isHeld();
   }
 
   /** Throws {@code OVERLOADED} if the client has filled its share of the queue. */
   void enqueue() {
-    if (!context
-        .searches()
-        .trySubmit(request.getWorkClass(), client, new SearchJob(null, /* isLong= */ false))) {
+    if (!new SearchJob(null, /* isLong= */ false, /* acquiresSlot= */ true).trySubmit()) {
       throw WriteErrors.createQueueFullError();
     }
   }
@@ -142,6 +147,10 @@ final class Write implements ProposalTracker.Proposer {
   /** One visit to a search pool. It uses only the final fields of the write there. */
   private final class SearchJob implements Job {
     private final boolean isLong;
+
+    /** Whether the job waits for a slot of the window, which the write then holds. */
+    private final boolean acquiresSlot;
+
     private @Nullable WriteSearch search;
 
     /** Null if there was no search, or it exceeded its budget. */
@@ -150,9 +159,15 @@ final class Write implements ProposalTracker.Proposer {
     private int @Nullable [] awaitedLinks;
 
     /** {@code search} is null in the first job, which derives it from a reserve's endpoints. */
-    SearchJob(@Nullable WriteSearch search, boolean isLong) {
+    SearchJob(@Nullable WriteSearch search, boolean isLong, boolean acquiresSlot) {
       this.search = search;
       this.isLong = isLong;
+      this.acquiresSlot = acquiresSlot;
+    }
+
+    boolean trySubmit() {
+      return (isLong ? context.longSearches() : context.searches())
+          .trySubmit(acquiresSlot ? request.getWorkClass() : WorkClass.RETRY, client, this);
     }
 
     @Override
@@ -188,9 +203,14 @@ final class Write implements ProposalTracker.Proposer {
 
     @Override
     public void onCompleted() {
+      if (acquiresSlot) {
+        permit.acquireSlot();
+      }
       if (phase == Phase.QUEUED) {
         startWrite(this);
-      } else if (phase == Phase.SEARCHING && checkMayPropose()) {
+      } else if (phase != Phase.SEARCHING) {
+        permit.suspendSlot();
+      } else if (checkMayPropose()) {
         finishSearch(this);
       }
     }
@@ -209,7 +229,6 @@ final class Write implements ProposalTracker.Proposer {
   // QUEUED
 
   private void startWrite(SearchJob firstJob) {
-    permit.acquireSlot();
     Write earlier = dispatcher.findWrite(getQualifiedKey());
     if (earlier != null && !earlier.reply.isDone()) {
       failWrite(WriteErrors.createInProgressError(request));
@@ -312,7 +331,7 @@ final class Write implements ProposalTracker.Proposer {
       proposeAttempt(attempts.createAttempt(dispatcher.allocateAttemptId(), demand));
     } else if (record != null && !record.canAddPath()) {
       context.counters().increment(Counter.PATH_LIMIT);
-      waitForSwitches(RETRY_DELAY_NANOS, /* awaitedLinks= */ null);
+      waitForConfirmation();
     } else if (firstJob != null && finished != null) {
       finishSearch(firstJob);
     } else {
@@ -400,19 +419,14 @@ final class Write implements ProposalTracker.Proposer {
   }
 
   /**
-   * Waits for switches to report or confirm. Overload delays them too, so the write leaves its
-   * window at once only if an endpoint is known to be unreachable.
+   * Waits for the source switch to confirm a path. Overload delays that too, so the write leaves
+   * its window at once only if an endpoint is known to be unreachable.
    */
-  private void waitForSwitches(long delayNanos, int @Nullable [] awaitedLinks) {
+  private void waitForConfirmation() {
     if (findUnreachableEndpoint() >= 0 || getAgeNanos() > InFlightWindow.TARGET_LATENCY_NANOS) {
       permit.suspendSlot();
     }
-    if (awaitedLinks == null) {
-      startAttemptAfter(delayNanos);
-    } else {
-      phase = Phase.WAITING;
-      dispatcher.getFreshViewWaits().addWait(awaitedLinks, arrivalNanos, delayNanos, this::endWait);
-    }
+    startAttemptAfter(RETRY_DELAY_NANOS);
   }
 
   // SEARCHING
@@ -423,8 +437,9 @@ final class Write implements ProposalTracker.Proposer {
       // Long searches have their own bounded queue, and would otherwise fill the window.
       permit.suspendSlot();
     }
-    if (!(isLong ? context.longSearches() : context.searches())
-        .trySubmit(WorkClass.RETRY, client, new SearchJob(search, isLong))) {
+    // The writes that have left the window may all continue at once, so they queue for it again.
+    if (!new SearchJob(search, isLong, /* acquiresSlot= */ !isLong && !permit.isHeld())
+        .trySubmit()) {
       failWrite(WriteErrors.createQueueFullError());
     }
   }
@@ -439,7 +454,7 @@ final class Write implements ProposalTracker.Proposer {
       startSearch(search, /* isLong= */ true);
     } else if (plan.result() instanceof PathResult.StaleView
         && (resize == null || !resize.isPathOptional())) {
-      waitForFreshView(search, job.awaitedLinks);
+      waitForFreshView(search, job);
     } else {
       Inventory inventory = search.bookings().getInventory();
       int blockedSwitch =
@@ -457,11 +472,22 @@ final class Write implements ProposalTracker.Proposer {
     }
   }
 
-  private void waitForFreshView(WriteSearch search, int @Nullable [] awaitedLinks) {
+  /** The write has started no work yet, so it holds no slot meanwhile. */
+  private void waitForFreshView(WriteSearch search, SearchJob job) {
     long ageNanos = getAgeNanos();
     if (ageNanos < PathPlanner.STALE_VIEW_TIMEOUT_NANOS) {
       context.counters().increment(Counter.STALE_VIEW);
-      waitForSwitches(RETRY_DELAY_NANOS + ageNanos / 2, awaitedLinks);
+      permit.suspendSlot();
+      phase = Phase.WAITING;
+      dispatcher
+          .getFreshViewWaits()
+          .addWait(
+              search.demand(),
+              job.awaitedLinks,
+              arrivalNanos,
+              (job.isLong ? LONG_SEARCH_RETRY_DELAY_NANOS : RETRY_DELAY_NANOS) + ageNanos / 2,
+              PathPlanner.STALE_VIEW_TIMEOUT_NANOS - ageNanos,
+              this::endWait);
     } else if (!hasIgnoredUncertainLinks
         && search.mayPreempt()
         && state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION) {
@@ -561,6 +587,9 @@ final class Write implements ProposalTracker.Proposer {
   private void failWrite(ApiException error) {
     boolean mayHaveEffect =
         !request.isDryRun() && (attempts.mayHaveEffect() || phase == Phase.DECIDED);
+    if (!reply.isSent()) {
+      dispatcher.recordFailure(error.getReason() + " while " + phase);
+    }
     phase = Phase.FAILED;
     reply.sendFailure(
         mayHaveEffect ? WriteErrors.createUnknownOutcomeError(request, error) : error);

@@ -1,10 +1,13 @@
 package org.netquorum.reservation.request;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.model.LinkState;
+import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.SwitchCondition;
@@ -31,6 +34,7 @@ final class WritePermit {
 
   private final WriteContext context;
   private final SwitchLimits switchLimits;
+  private final RecentTakeovers takeovers;
   private final ClientId client;
   private final Request.Kind kind;
   private final WorkClass workClass;
@@ -46,9 +50,10 @@ final class WritePermit {
   private long nextPathTestAgeNanos;
 
   WritePermit(
-      WriteContext context, SwitchLimits switchLimits, ClientId client, WriteRequest request) {
+      WriteContext context, SwitchLimits switchLimits, RecentTakeovers takeovers, ClientId client, WriteRequest request) {
     this.context = context;
     this.switchLimits = switchLimits;
+    this.takeovers = takeovers;
     this.client = client;
     kind = request.kind();
     workClass = request.getWorkClass();
@@ -111,13 +116,17 @@ final class WritePermit {
     }
     // In an overload all writes are overdue, so the intervals between tests of their paths grow.
     boolean testsPath = unconfirmedRecord != null && ageNanos >= nextPathTestAgeNanos;
-    if ((testsPath && findAwaitedSwitch(context::isUnreachable) >= 0) || sharesSlot(slotKeys)) {
+    if ((testsPath && (findAwaitedSwitch(context::isUnreachable) >= 0 || awaitsFailover()))
+        || sharesSlot(slotKeys)) {
       suspendSlot();
     } else if (testsPath) {
       nextPathTestAgeNanos = ageNanos + ageNanos / 4;
       moveToSwitchLimit(switchIndex ->
           switchLimits.hasBacklog(switchIndex)
               || (kind != Request.Kind.RELEASE && installsNoRules(switchIndex)));
+      if (limit instanceof Limit.Window && findAwaitedSwitch(takeovers::tryExemptWrite) >= 0) {
+        suspendSlot();
+      }
     }
   }
 
@@ -182,6 +191,17 @@ final class WritePermit {
     }
     int source = unconfirmedRecord.demand().source();
     return condition.test(source) ? source : -1;
+  }
+
+  /**
+   * Returns whether a switch of the path has no live owner that reports it. The late reports of an
+   * overloaded owner do not count, since further writes would add to its load.
+   */
+  private boolean awaitsFailover() {
+    LinkStateTable linkStates = context.planner().getLinkStates();
+    return Objects.requireNonNull(unconfirmedRecord).listCurrentPaths().stream()
+        .flatMapToInt(path -> Arrays.stream(path.links()))
+        .anyMatch(link -> linkStates.getReportedState(link) == LinkState.STALE);
   }
 
   private boolean installsNoRules(int switchIndex) {
