@@ -48,12 +48,19 @@ public final class DuplicateDetector {
    */
   private static final long HOLD_DOWN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * From a standby's read of the generation until its report arrives at a busy owner. A standby
+   * whose generation stays different reports again every second.
+   */
+  private static final long REPORT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** Markers cycle from 1 to this value. */
   private static final int MAX_MARKER = 256;
 
   private record Duplicate(String detail, long lastSeenNanos) {}
 
-  private record Fencing(long epoch, String remoteAddress) {}
+  /** {@code firstNanos} is the time of the first fencing in {@code epoch}. */
+  private record Fencing(long epoch, long firstNanos, String remoteAddress) {}
 
   private final Scheduler scheduler;
   private final HopExchange exchange;
@@ -141,10 +148,13 @@ public final class DuplicateDetector {
 
   /** A second fencing in one epoch can give the generation of one switch to another. */
   private void compareStandbysAfterReconnect(int switchIndex, SwitchSession primary) {
-    Fencing fencing =
-        new Fencing(owners.getOwner(switchIndex).epoch(), primary.getChannel().getRemoteAddress());
-    Fencing previous = lastFencings.put(switchIndex, fencing);
-    if (previous != null && previous.epoch() == fencing.epoch() && !previous.equals(fencing)) {
+    long epoch = owners.getOwner(switchIndex).epoch();
+    String address = primary.getChannel().getRemoteAddress();
+    Fencing previous = lastFencings.get(switchIndex);
+    if (previous == null || previous.epoch() != epoch) {
+      lastFencings.put(switchIndex, new Fencing(epoch, scheduler.getMonotonicNanos(), address));
+    } else if (!previous.remoteAddress().equals(address)) {
+      lastFencings.put(switchIndex, new Fencing(epoch, previous.firstNanos(), address));
       startComparison(switchIndex, primary, exchange::broadcastIdentityCheck);
     }
   }
@@ -179,7 +189,7 @@ public final class DuplicateDetector {
 
   void onSecondElapsed() {
     queue.onSecondElapsed();
-    inconclusiveKeys.forEach(queue::requestComparison);
+    inconclusiveKeys.forEach(key -> queue.requestComparison(key, /* isSuspect= */ true));
     inconclusiveKeys.clear();
   }
 
@@ -206,13 +216,14 @@ public final class DuplicateDetector {
     SwitchSession primary = sessions.getFirst();
     ComparisonQueue.Key key = new ComparisonQueue.Key(switchIndex, senderId);
     switch (check.getStep()) {
-      case SUSPECT -> tryCompareStandby(key);
-      case UNCOMPARED -> {
+      case SUSPECT, UNCOMPARED -> {
         // A known duplicate must be found again before its hold-down ends.
         if (findDuplicate(switchIndex) != null) {
           tryCompareStandby(key);
-        } else {
-          queue.requestComparison(key);
+        } else if (check.getStep() == Step.UNCOMPARED) {
+          queue.requestComparison(key, /* isSuspect= */ false);
+        } else if (!mayPrecedeFencing(switchIndex, primary)) {
+          queue.requestComparison(key, /* isSuspect= */ true);
         }
       }
       case COMPARE ->
@@ -233,6 +244,14 @@ public final class DuplicateDetector {
       case DUPLICATE -> recordDuplicate(check);
       case UNRECOGNIZED -> {}
     }
+  }
+
+  /** Returns whether a standby's report that arrives now may predate the epoch's generation. */
+  private boolean mayPrecedeFencing(int switchIndex, SwitchSession primary) {
+    Fencing fencing = lastFencings.get(switchIndex);
+    return fencing == null
+        || !primary.wasFenced()
+        || scheduler.getMonotonicNanos() - fencing.firstNanos() < REPORT_DELAY_NANOS;
   }
 
   private void startComparison(
