@@ -144,7 +144,7 @@ public final class Southbound {
             new OrphanRuleLimiter(ruleMemoryLimit::getMaxOrphanRuleCount),
             linkProbes);
     ownedSwitches = new OwnedSwitches(context, publishedConditions);
-    sessions = new SessionRegistry(context, ownedSwitches, connectionListener, toStateThread);
+    sessions = new SessionRegistry(context, ownedSwitches, toStateThread);
     SwitchSelection owned = new SwitchSelection();
     log.addListener(
         new EarlyRuleFeed(
@@ -160,6 +160,8 @@ public final class Southbound {
             ownedSwitches,
             sessions::onInventoryChanged,
             ruleMemoryLimit);
+    sessions.addListener(connectionListener);
+    sessions.addListener(feed);
   }
 
   /** Subscribes to the replicated state and starts the timers. Callable from any thread. */

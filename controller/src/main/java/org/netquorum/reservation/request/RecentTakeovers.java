@@ -46,7 +46,8 @@ final class RecentTakeovers {
 
   void removeExpired(long nowNanos) {
     while (!takeoversBySwitch.isEmpty()
-        && nowNanos - takeoversBySwitch.get(takeoversBySwitch.firstIntKey()).startNanos > Write.TIMEOUT_NANOS) {
+        && nowNanos - takeoversBySwitch.get(takeoversBySwitch.firstIntKey()).startNanos
+            > Write.TIMEOUT_NANOS) {
       takeoversBySwitch.removeFirst();
     }
   }

@@ -116,7 +116,9 @@ final class Write implements ProposalTracker.Proposer {
     log = context.log();
     state = context.state();
     keys = WriteKeys.computeKeys(request);
-    permit = new WritePermit(context, dispatcher.getSwitchLimits(), dispatcher.getTakeovers(), client, request);
+    permit =
+        new WritePermit(
+            context, dispatcher.getSwitchLimits(), dispatcher.getTakeovers(), client, request);
     attempts = new WriteAttempts(context, request, start, keys.historyKey());
     reply = new WriteReply(context, request, keys, permit, start.nanos(), future);
   }

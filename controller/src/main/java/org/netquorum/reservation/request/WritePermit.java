@@ -50,7 +50,11 @@ final class WritePermit {
   private long nextPathTestAgeNanos;
 
   WritePermit(
-      WriteContext context, SwitchLimits switchLimits, RecentTakeovers takeovers, ClientId client, WriteRequest request) {
+      WriteContext context,
+      SwitchLimits switchLimits,
+      RecentTakeovers takeovers,
+      ClientId client,
+      WriteRequest request) {
     this.context = context;
     this.switchLimits = switchLimits;
     this.takeovers = takeovers;

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.ConnectionListener;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
@@ -44,7 +45,7 @@ import org.netquorum.southbound.session.Takeover;
  * switch thread in log order. A deposed owner therefore learns of its deposition before any later
  * reservation change, and never writes a committed rule that its successor's state lacks.
  */
-public final class RuleFeed implements ReservationTable.Listener {
+public final class RuleFeed implements ReservationTable.Listener, ConnectionListener {
   private static final int RECORDS_PER_SCAN_TASK = 2048;
   private static final long ROTATION_PERIOD_NANOS = 500_000_000L;
 
@@ -62,6 +63,14 @@ public final class RuleFeed implements ReservationTable.Listener {
 
   /** The owned switches whose tables are loaded. */
   private final SwitchSelection owned;
+
+  private final BitSet connectedSwitches = new BitSet();
+
+  /**
+   * The owned switches without a connection since their acquisition. Their tables are not loaded,
+   * since most of them connect to another controller, which then becomes their owner.
+   */
+  private final BitSet unconnectedOwnedSwitches = new BitSet();
 
   /** By switch index: the id of its owner at the last update, or 0. */
   private final IntArrayList ownerIds = new IntArrayList();
@@ -153,6 +162,7 @@ public final class RuleFeed implements ReservationTable.Listener {
       }
     } else if (epochs.containsKey(switchIndex)) {
       epochs.remove(switchIndex);
+      unconnectedOwnedSwitches.clear(switchIndex);
       rotation.removeSwitch(switchIndex);
       deselectSwitch(switchIndex);
       toSwitchThread.execute(() -> switches.release(switchIndex));
@@ -162,7 +172,27 @@ public final class RuleFeed implements ReservationTable.Listener {
   private void acquire(int switchIndex, long epoch) {
     epochs.put(switchIndex, epoch);
     toSwitchThread.execute(() -> switches.acquire(switchIndex, epoch));
-    rotation.addSwitch(switchIndex);
+    unconnectedOwnedSwitches.set(switchIndex, !connectedSwitches.get(switchIndex));
+    if (connectedSwitches.get(switchIndex)) {
+      rotation.addSwitch(switchIndex);
+    } else {
+      rotation.removeSwitch(switchIndex);
+      deselectSwitch(switchIndex);
+    }
+  }
+
+  @Override
+  public void onSwitchConnected(int switchIndex) {
+    connectedSwitches.set(switchIndex);
+    if (unconnectedOwnedSwitches.get(switchIndex)) {
+      unconnectedOwnedSwitches.clear(switchIndex);
+      rotation.addSwitch(switchIndex);
+    }
+  }
+
+  @Override
+  public void onSwitchDisconnected(int switchIndex) {
+    connectedSwitches.clear(switchIndex);
   }
 
   private void rotateTables() {

@@ -126,11 +126,14 @@ public final class Reconciler {
     awaitedDueNanos = scheduler.getNanos() + GRACE_PERIOD_NANOS;
   }
 
-  /** Queues the entries of a listed switch by their listed priorities. */
+  /**
+   * Queues the entries of a listed switch by their listed priorities. The first flush confirms its
+   * installed rules, so it does not wait behind the listings of the other switches of a takeover.
+   */
   void start(List<RuleEntry> entries) {
     isOpen = true;
+    scheduleFlush(/* isForeground= */ true);
     entries.forEach(this::enqueue);
-    scheduleFlush();
   }
 
   /** Discards all queued commands. */
@@ -228,7 +231,10 @@ public final class Reconciler {
 
   /** A flush for a switchover or a client's write overtakes those for background moves. */
   private void scheduleFlush() {
-    boolean isForeground = !urgent.isEmpty() || !requested.isEmpty();
+    scheduleFlush(/* isForeground= */ !urgent.isEmpty() || !requested.isEmpty());
+  }
+
+  private void scheduleFlush(boolean isForeground) {
     if (!isFlushScheduled || (isForeground && !isFlushInForeground)) {
       isFlushScheduled = true;
       isFlushInForeground = isForeground;

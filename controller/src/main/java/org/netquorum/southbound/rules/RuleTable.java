@@ -64,6 +64,8 @@ public final class RuleTable {
   private final Map<FlowMatch, IngressEntry> ingresses = new HashMap<>();
   private final Map<FlowKey, FixedEntry> fixedEntries = new LinkedHashMap<>();
   private @Nullable Attachment attachment;
+  private boolean isAwaited;
+  private Runnable awaitedListener = () -> {};
 
   /** The inputs of the static rules. */
   private List<FlowRule> listedRules = List.of();
@@ -118,6 +120,24 @@ public final class RuleTable {
       attachment.reconciler().promoteEntry(entry);
     }
     entry.isRequested = true;
+    markAwaited();
+  }
+
+  private void markAwaited() {
+    if (attachment == null && !isAwaited) {
+      isAwaited = true;
+      awaitedListener.run();
+    }
+  }
+
+  /** Returns whether a write or a source switch waits for the next {@link #attach}. */
+  public boolean isAwaited() {
+    return isAwaited;
+  }
+
+  /** {@code listener} runs when {@link #isAwaited} becomes true. */
+  public void setAwaitedListener(Runnable listener) {
+    awaitedListener = listener;
   }
 
   public void answerQuery(RuleId id, int controllerId) {
@@ -125,6 +145,7 @@ public final class RuleTable {
     if (entry != null) {
       checkGraphRevision();
       entry.subscribe(controllerId);
+      markAwaited();
     }
   }
 
@@ -372,6 +393,7 @@ public final class RuleTable {
       SwitchChannel channel,
       FlowCache flowCache,
       SentinelPool sentinels) {
+    isAwaited = false;
     Pipeline pipeline = channel.getPipeline();
     PurgeEntry cache = new PurgeEntry(this, channel, flowCache);
     attachment =

@@ -344,9 +344,15 @@ final class MasterSession {
     scheduleReconciliation();
   }
 
-  /** All switches of a takeover become ready in one task, and each has a whole table to compare. */
+  /**
+   * All switches of a takeover become ready in one task, and each has a whole table to compare.
+   * Those that a write awaits go first.
+   */
   void scheduleReconciliation() {
-    context.rules().ruleTasks().execute(this::reconcileIfReady, /* isForeground= */ false);
+    context
+        .rules()
+        .ruleTasks()
+        .execute(this::reconcileIfReady, /* isForeground= */ owned.getRules().isAwaited());
   }
 
   private void readTables() {

@@ -137,6 +137,11 @@ final class OwnedSwitch {
     recordsLoadedNanos = context.scheduler().getNanos();
     recordsLoaded = true;
     recordStep(Takeover.Step.RECORDS_LOADED);
+    getRules().setAwaitedListener(this::scheduleReconciliation);
+    scheduleReconciliation();
+  }
+
+  private void scheduleReconciliation() {
     if (master != null) {
       master.scheduleReconciliation();
     }

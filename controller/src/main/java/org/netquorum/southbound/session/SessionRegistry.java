@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.ConnectionListener;
 import org.netquorum.southbound.channel.SwitchChannel;
@@ -29,7 +30,7 @@ public final class SessionRegistry {
 
   private final SessionContext context;
   private final OwnedSwitches ownedSwitches;
-  private final ConnectionListener listener;
+  private final List<ConnectionListener> listeners = new ArrayList<>();
   private final Executor toStateThread;
   private final Set<SwitchSession> sessions = new LinkedHashSet<>();
   private final Long2ObjectOpenHashMap<List<SwitchSession>> sessionsByDpid =
@@ -41,14 +42,19 @@ public final class SessionRegistry {
   private boolean caughtUp;
 
   public SessionRegistry(
-      SessionContext context,
-      OwnedSwitches ownedSwitches,
-      ConnectionListener listener,
-      Executor toStateThread) {
+      SessionContext context, OwnedSwitches ownedSwitches, Executor toStateThread) {
     this.context = context;
     this.ownedSwitches = ownedSwitches;
-    this.listener = listener;
     this.toStateThread = toStateThread;
+  }
+
+  /** Call it before {@link #start}. */
+  public void addListener(ConnectionListener listener) {
+    listeners.add(listener);
+  }
+
+  private void notifyListeners(Consumer<ConnectionListener> event) {
+    toStateThread.execute(() -> listeners.forEach(event));
   }
 
   public void start() {
@@ -205,13 +211,13 @@ public final class SessionRegistry {
       int switchIndex = context.inventory().get().findSwitchByDpid(dpid);
       ownedSwitches.setSession(switchIndex, siblings.isEmpty() ? null : siblings.getFirst());
       if (siblings.isEmpty()) {
-        toStateThread.execute(() -> listener.onSwitchDisconnected(switchIndex));
+        notifyListeners(listener -> listener.onSwitchDisconnected(switchIndex));
       }
     }
   }
 
   void reportStaleGeneration(int switchIndex, long generation) {
-    toStateThread.execute(() -> listener.onStaleGeneration(switchIndex, generation));
+    notifyListeners(listener -> listener.onStaleGeneration(switchIndex, generation));
   }
 
   /** Returns false if the inventory does not list {@code dpid}. */
@@ -222,7 +228,7 @@ public final class SessionRegistry {
     }
     ownedSwitches.setSession(
         switchIndex, Objects.requireNonNull(sessionsByDpid.get(dpid)).getFirst());
-    toStateThread.execute(() -> listener.onSwitchConnected(switchIndex));
+    notifyListeners(listener -> listener.onSwitchConnected(switchIndex));
     return true;
   }
 }
