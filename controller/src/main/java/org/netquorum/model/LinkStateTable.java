@@ -42,6 +42,14 @@ public interface LinkStateTable {
     return ProbeResult.FULLY_VERIFIED.mtuBytes();
   }
 
+  /**
+   * Returns an even index from the even {@code firstLink} on, such that no link between the two is
+   * {@code DOWN} or {@code SUSPECT} by its state or its reported state. It may exceed all links.
+   */
+  default int skipWorkingLinks(int firstLink) {
+    return firstLink;
+  }
+
   /** Returns a counter that increases after any link changes state. */
   long getChangeCount();
 

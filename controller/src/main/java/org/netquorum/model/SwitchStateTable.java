@@ -57,9 +57,6 @@ public interface SwitchStateTable {
   /** Returns a counter that increases after the conditions of any switch change. */
   long getConditionChangeCount();
 
-  /**
-   * Returns a counter that increases after any speed or condition changes, but not after a link
-   * event.
-   */
+  /** Returns a counter that increases after any speed changes, but not after a link event. */
   long getDetailChangeCount();
 }

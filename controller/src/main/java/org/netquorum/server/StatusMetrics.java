@@ -1,5 +1,6 @@
 package org.netquorum.server;
 
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -10,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -159,14 +161,22 @@ final class StatusMetrics {
     AtomicReference<ClusterStatus> latest =
         new AtomicReference<>(
             CompletableFuture.supplyAsync(reporter::getStatus, stateThread).join());
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    Map<NetworkFault, MultiGauge> elementGauges =
+        Maps.toMap(
+            List.of(NetworkFault.values()), fault -> registerFault(registry, network, fault));
     Runnable refreshStatus =
         () -> {
           StatusReporter.ViewSummary summary = reporter.summarizeView();
           stateThread.execute(() -> latest.set(reporter.getStatus(summary, Grant.UNRESTRICTED)));
+          elementGauges.forEach((fault, gauge) ->
+              gauge.register(
+                  summary.scan().getNames(fault, MAX_ELEMENTS_PER_FAULT).stream()
+                      .map(name -> MultiGauge.Row.of(Tags.of("element", name), 1))
+                      .toList()));
         };
     stateThread.execute(() ->
         stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refreshStatus)));
-    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     GAUGES.forEach(gauge ->
         Gauge.builder("netquorum_" + gauge.name(), () -> gauge.getter().applyAsDouble(latest.get()))
             .description(gauge.help())
@@ -180,29 +190,23 @@ final class StatusMetrics {
                         : Double.NaN)
             .description(gauge.help() + "; NaN until this controller has caught up")
             .register(registry));
-    for (NetworkFault fault : NetworkFault.values()) {
-      Tags tags = Tags.of("fault", fault.getMetricLabel());
-      Gauge.builder("netquorum_network_faults", () -> network.getScan().getCount(fault))
-          .description("Links or switches that have the fault")
-          .tags(tags)
-          .register(registry);
-      MultiGauge elements =
-          MultiGauge.builder("netquorum_faulty_element")
-              .description(
-                  "1 for each link or switch that has the fault, up to " + MAX_ELEMENTS_PER_FAULT)
-              .tags(tags)
-              .register(registry);
-      Runnable refresh =
-          () ->
-              elements.register(
-                  network.getScan().getNames(fault, MAX_ELEMENTS_PER_FAULT).stream()
-                      .map(name -> MultiGauge.Row.of(Tags.of("element", name), 1))
-                      .toList());
-      stateThread.execute(
-          () -> stateThread.repeat(REFRESH_PERIOD_NANOS, () -> backgroundPool.execute(refresh)));
-    }
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     return registry;
+  }
+
+  /** Registers the count of {@code fault}, and returns the gauge of its elements. */
+  private static MultiGauge registerFault(
+      PrometheusMeterRegistry registry, NetworkMonitor network, NetworkFault fault) {
+    Tags tags = Tags.of("fault", fault.getMetricLabel());
+    Gauge.builder("netquorum_network_faults", () -> network.getScan().getCount(fault))
+        .description("Links or switches that have the fault")
+        .tags(tags)
+        .register(registry);
+    return MultiGauge.builder("netquorum_faulty_element")
+        .description(
+            "1 for each link or switch that has the fault, up to " + MAX_ELEMENTS_PER_FAULT)
+        .tags(tags)
+        .register(registry);
   }
 }

@@ -137,6 +137,7 @@ class SwitchStatesTest {
 
     long detailChangeCount = states.getDetailChangeCount();
     cluster.toggleLink(4);
+    owner.onConditionRaised(0, DUPLICATE_DPID, "has two connections");
     network.runMillis(100);
     assertEquals(detailChangeCount, states.getDetailChangeCount());
     assertEquals(1, monitor.getScan().getCount(NetworkFault.LINK_DOWN));

@@ -27,10 +27,6 @@ import org.netquorum.model.SwitchStateTable;
  * bounded number of them. Thread-safe.
  */
 public final class NetworkMonitor {
-  /** These take most of the time of a full scan, and link events do not affect them. */
-  private static final List<NetworkFault> DETAIL_FAULTS =
-      List.of(NetworkFault.PORT_TOO_SLOW, NetworkFault.SWITCH_CONDITION);
-
   /**
    * The result of one scan.
    *
@@ -70,6 +66,7 @@ public final class NetworkMonitor {
 
   private long scannedChangeCount;
   private long scannedDetailChangeCount;
+  private long scannedConditionChangeCount;
   private boolean wasReady;
   private Scan scan;
   private Scan describedScan;
@@ -98,15 +95,26 @@ public final class NetworkMonitor {
         || !inventory.equals(scan.inventory())) {
       wasReady = ready;
       scannedChangeCount = changeCount;
-      long detailChangeCount = switches.getDetailChangeCount();
-      Map<NetworkFault, BitSet> unchanged =
-          detailChangeCount == scannedDetailChangeCount && inventory.equals(scan.inventory())
-              ? Maps.toMap(DETAIL_FAULTS, scan::getElements)
-              : Map.of();
-      scannedDetailChangeCount = detailChangeCount;
+      Map<NetworkFault, BitSet> unchanged = listUnchangedFaults(inventory);
       scan = scanNetwork(inventory, unchanged, scan.getElements(NetworkFault.SWITCH_STALE)::get);
     }
     return scan;
+  }
+
+  /** These faults take most of the time of a full scan, and link events do not affect them. */
+  private Map<NetworkFault, BitSet> listUnchangedFaults(Inventory inventory) {
+    long detailChangeCount = switches.getDetailChangeCount();
+    long conditionChangeCount = switches.getConditionChangeCount();
+    List<NetworkFault> faults = new ArrayList<>();
+    if (detailChangeCount == scannedDetailChangeCount) {
+      faults.add(NetworkFault.PORT_TOO_SLOW);
+    }
+    if (conditionChangeCount == scannedConditionChangeCount) {
+      faults.add(NetworkFault.SWITCH_CONDITION);
+    }
+    scannedDetailChangeCount = detailChangeCount;
+    scannedConditionChangeCount = conditionChangeCount;
+    return inventory.equals(scan.inventory()) ? Maps.toMap(faults, scan::getElements) : Map.of();
   }
 
   private Scan scanNetwork(
@@ -117,7 +125,9 @@ public final class NetworkMonitor {
       BitSet indexes = new BitSet();
       int count =
           fault.concernsLink ? inventory.getDirectedLinkCount() : inventory.getSwitchCount();
-      for (int index = 0; index < count; index += fault.concernsLink ? 2 : 1) {
+      for (int index = findCandidate(fault, 0);
+          index < count;
+          index = findCandidate(fault, index + (fault.concernsLink ? 2 : 1))) {
         if (hasFault(inventory, fault, index) && !isRemoved(inventory, fault, index)) {
           indexes.set(index);
         }
@@ -134,6 +144,13 @@ public final class NetworkMonitor {
         inventory,
         elements,
         stale.stream().mapToLong(index -> staleSinceNanos[index]).min().orElse(nowNanos));
+  }
+
+  /** No element from {@code firstIndex} up to the result has {@code fault}. */
+  private int findCandidate(NetworkFault fault, int firstIndex) {
+    return fault == NetworkFault.LINK_DOWN || fault == NetworkFault.LINK_SUSPECT
+        ? links.skipWorkingLinks(firstIndex)
+        : firstIndex;
   }
 
   private static boolean isRemoved(Inventory inventory, NetworkFault fault, int index) {

@@ -108,10 +108,14 @@ public final class SwitchDetails {
     return overridingRules;
   }
 
+  boolean hasSamePorts(SwitchDetails other) {
+    return Arrays.equals(portRanges, other.portRanges);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SwitchDetails details
-        && Arrays.equals(portRanges, details.portRanges)
+        && hasSamePorts(details)
         && conditions.equals(details.conditions)
         && overridingRules.equals(details.overridingRules)
         && nestedPrefixSupport == details.nestedPrefixSupport;

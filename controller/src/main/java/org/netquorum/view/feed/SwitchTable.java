@@ -109,7 +109,9 @@ public final class SwitchTable implements SwitchStateTable {
     if (!details.getConditions().equals(previous.details().getConditions())) {
       conditionChangeCount.incrementAndGet();
     }
-    detailChangeCount.incrementAndGet();
+    if (!details.hasSamePorts(previous.details())) {
+      detailChangeCount.incrementAndGet();
+    }
     topology.recordChange();
     detailListener.accept(switchIndex);
   }

@@ -241,6 +241,16 @@ public final class TopologyTable implements LinkStateTable {
   }
 
   @Override
+  public int skipWorkingLinks(int firstLink) {
+    int[] current = ends;
+    int link = firstLink;
+    while (link < current.length && (current[link] & FAILURE_FLAGS) == 0) {
+      link++;
+    }
+    return link & ~1;
+  }
+
+  @Override
   public long getChangeCount() {
     return changeCount.get();
   }
