@@ -176,7 +176,7 @@ public final class SimulatedNetwork {
   IntBinaryOperator roundTripMillis = SimulatedNetwork::getRoundTripMillis;
 
   Interceptor interceptor = (_, _, message) -> message;
-  private final List<Node> nodes = new ArrayList<>();
+  final List<Node> nodes = new ArrayList<>();
   private final EventQueue events = new EventQueue();
 
   SimulatedNetwork(long seed, int regionCount, int regionSize) {
@@ -226,6 +226,15 @@ public final class SimulatedNetwork {
     getNode(secondId).blockedIds.set(firstId);
     getNode(firstId).faultNanos = getTrueNanos();
     getNode(secondId).faultNanos = getTrueNanos();
+  }
+
+  void scheduleReconnection(long delayNanos, int firstId, int secondId) {
+    scheduleEvent(
+        delayNanos,
+        () -> {
+          getNode(firstId).blockedIds.clear(secondId);
+          getNode(secondId).blockedIds.clear(firstId);
+        });
   }
 
   void reconnectPairs() {

@@ -82,6 +82,11 @@ final class SimulatedViews {
   private final LongArrayList[] toggleNanos;
 
   SimulatedViews(long seed, int regionCount, int regionSize, int switchesPerController) {
+    this(seed, regionCount, regionSize, switchesPerController, 160 * MILLISECOND);
+  }
+
+  SimulatedViews(
+      long seed, int regionCount, int regionSize, int switchesPerController, long echoPeriodNanos) {
     network = new SimulatedNetwork(seed, regionCount, regionSize);
     this.switchesPerController = switchesPerController;
     switchCount = network.members.size() * switchesPerController;
@@ -99,8 +104,8 @@ final class SimulatedViews {
       int switchIndex = index;
       assignOwner(switchIndex, getHomeId(switchIndex));
       network.scheduleEvent(
-          network.random.nextLong(160 * MILLISECOND),
-          () -> network.repeatEvent(160 * MILLISECOND, () -> sendEcho(switchIndex)));
+          network.random.nextLong(echoPeriodNanos),
+          () -> network.repeatEvent(echoPeriodNanos, () -> sendEcho(switchIndex)));
     }
   }
 

@@ -134,8 +134,8 @@ public final class FeedExchange {
   }
 
   private void updateRoutes() {
-    int localRelayId = selector.selectRelay(peers.getLocalRegion());
-    relaying = localRelayId == peers.getLocalId() || localRelayId == 0;
+    List<Integer> localRelayIds = selector.selectRelays(peers.getLocalRegion());
+    relaying = localRelayIds.contains(peers.getLocalId()) || localRelayIds.isEmpty();
     for (Route route : routes.values()) {
       route.outgoing = Subscription.NONE;
       if (clock.getTicksSince(route.subscribedTick) > SUBSCRIPTION_TICKS) {
@@ -148,13 +148,13 @@ public final class FeedExchange {
           .removeIf(tick -> clock.getTicksSince(tick) > OWNER_SUBSCRIPTION_TICKS);
       relaying |= route.incoming == Subscription.ALL;
     }
-    subscribeTo(localRelayId, Subscription.ALL);
+    subscribeTo(localRelayIds, Subscription.ALL);
     for (String region : peers.getIdsByRegion().keySet()) {
       if (region.equals(peers.getLocalRegion())) {
         continue;
       }
       if (relaying) {
-        subscribeTo(selector.selectRelay(region), Subscription.REGION);
+        subscribeTo(selector.selectRelays(region), Subscription.REGION);
       } else {
         selector.clearSelection(region);
       }
@@ -162,9 +162,11 @@ public final class FeedExchange {
     routes.values().removeIf(Route::isUnused);
   }
 
-  private void subscribeTo(int relayId, Subscription subscription) {
-    if (relayId != 0 && relayId != peers.getLocalId()) {
-      getOrCreateRoute(relayId).outgoing = subscription;
+  private void subscribeTo(List<Integer> relayIds, Subscription subscription) {
+    for (int relayId : relayIds) {
+      if (relayId != peers.getLocalId()) {
+        getOrCreateRoute(relayId).outgoing = subscription;
+      }
     }
   }
 
