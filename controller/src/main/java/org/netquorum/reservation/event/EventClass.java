@@ -47,10 +47,15 @@ enum EventClass {
     return bytesPerRecord > 0 && clusterVersion >= VersionRange.SECOND_VERSION;
   }
 
+  /** Returns the limit for events of any size. */
   long computeLimitBytes(int peakRecordCount, int clusterVersion) {
-    return Math.clamp(
-        bytesPerRecord * peakRecordCount,
-        hasTenantRings(clusterVersion) ? MIN_RESERVATION_BYTES : minBytes,
-        maxBytes);
+    return Math.max(
+        computeBaseLimitBytes(peakRecordCount),
+        hasTenantRings(clusterVersion) ? MIN_RESERVATION_BYTES : 0);
+  }
+
+  /** Returns the limit that {@link TenantRings} exceed only for large events. */
+  long computeBaseLimitBytes(int peakRecordCount) {
+    return Math.clamp(bytesPerRecord * peakRecordCount, minBytes, maxBytes);
   }
 }

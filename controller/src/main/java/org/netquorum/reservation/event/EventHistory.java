@@ -130,8 +130,13 @@ public final class EventHistory {
     TenantRings classRings = tenantRings[eventClass.ordinal()];
     EventRing ring = classRings.startEvent(after, writer);
     writer.writeRevision(ring, kind, before, after, comparison, version);
-    long limitBytes = computeLimitBytes(eventClass);
-    if (classRings.finishEvent(ring, limitBytes)) {
+    classRings.finishEvent(ring);
+    long limitBytes =
+        Math.clamp(
+            classRings.computeRequiredBytes(),
+            eventClass.computeBaseLimitBytes(peakRecordCount),
+            computeLimitBytes(eventClass));
+    if (classRings.getByteCount() > limitBytes) {
       classRings.discardEvents(limitBytes, writer.timeMillis, hasOpenCapture());
     }
   }

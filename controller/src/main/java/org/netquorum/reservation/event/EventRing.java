@@ -28,6 +28,14 @@ final class EventRing {
       this.length = length;
     }
 
+    int countEvents() {
+      int count = 0;
+      for (int offset = EventFormat.PAGE_HEADER_BYTES; offset < length; count++) {
+        offset += EventFormat.readEventLength(data, offset);
+      }
+      return count;
+    }
+
     /** Returns the data for a change of stored bytes, which no capture may see. */
     byte[] getExclusiveData() {
       if (isCaptured) {
@@ -47,6 +55,10 @@ final class EventRing {
 
   boolean needsPage(int pageBytes) {
     return pages.isEmpty() || pages.getLast().length >= pageBytes;
+  }
+
+  Page getOldestPage() {
+    return pages.getFirst();
   }
 
   long getClosedBytes() {

@@ -24,6 +24,9 @@ final class TenantRings {
   /** Leaves room for the estimated size of the event that ends a page. */
   private static final int PAGE_MARGIN_BYTES = 512;
 
+  /** Leaves the documented 25,000 events after pages of much smaller ones are discarded. */
+  private static final int REQUIRED_EVENT_COUNT = 32_768;
+
   private static final Comparator<TenantRing> LARGEST_FIRST =
       Comparator.<TenantRing>comparingLong(entry -> -entry.ring.getByteCount())
           .thenComparing(entry -> entry.key);
@@ -52,6 +55,9 @@ final class TenantRings {
 
   private ByteBuffer searchKey = ByteBuffer.allocate(0);
   private long byteCount;
+
+  /** Without those of {@link #sharedRing}. */
+  private int eventCount;
 
   TenantRings(EventClass eventClass, EventRing sharedRing) {
     this.eventClass = eventClass;
@@ -86,10 +92,18 @@ final class TenantRings {
     return ring;
   }
 
-  /** Returns whether the events now exceed {@code limitBytes}. */
-  boolean finishEvent(EventRing ring, long limitBytes) {
+  void finishEvent(EventRing ring) {
     byteCount += ring.getByteCount();
-    return byteCount + sharedRing.getByteCount() > limitBytes;
+    eventCount++;
+  }
+
+  long getByteCount() {
+    return byteCount + sharedRing.getByteCount();
+  }
+
+  /** Returns the size of {@link #REQUIRED_EVENT_COUNT} average events per ring. Requires one event. */
+  long computeRequiredBytes() {
+    return getByteCount() * REQUIRED_EVENT_COUNT / eventCount * ringsByTenant.size();
   }
 
   private TenantRing addRing(ByteString tenant) {
@@ -109,7 +123,7 @@ final class TenantRings {
   /** Frees a whole array below {@code limitBytes}, which amortizes the sorting of the rings. */
   void discardEvents(long limitBytes, long timeMillis, boolean hasOpenCapture) {
     long targetBytes = limitBytes - EventRing.ARRAY_BYTES;
-    while (sharedRing.getByteCount() > 0 && byteCount + sharedRing.getByteCount() > targetBytes) {
+    while (sharedRing.getByteCount() > 0 && getByteCount() > targetBytes) {
       sharedRing.discardOldestPage(timeMillis);
     }
     PriorityQueue<TenantRing> queue = new PriorityQueue<>(LARGEST_FIRST);
@@ -118,6 +132,7 @@ final class TenantRings {
       TenantRing largest = queue.remove();
       largest.captured = null;
       byteCount -= largest.ring.getByteCount();
+      eventCount -= largest.ring.getOldestPage().countEvents();
       byte[] data = largest.ring.discardOldestPage(timeMillis);
       byteCount += largest.ring.getByteCount();
       if (!hasOpenCapture && data.length == EventRing.ARRAY_BYTES && freeArrays.size() < 2) {
@@ -146,7 +161,7 @@ final class TenantRings {
   /** Adds a ring of a snapshot. */
   void loadRing(ByteString tenant, List<byte[]> pages, long discardedUntilMillis) {
     EventRing ring = addRing(tenant).ring;
-    pages.forEach(ring::loadPage);
+    pages.forEach(data -> eventCount += ring.loadPage(data).countEvents());
     ring.setDiscardedUntilMillis(discardedUntilMillis);
     byteCount += ring.getByteCount();
   }

@@ -132,7 +132,7 @@ class EventHistoryTest {
     assertTrue(times.size() > 30_000 && times.size() < 100_000, "count " + times.size());
     assertEquals(LongStream.range(times.getFirst(), timeMillis).boxed().toList(), times);
     assertEquals(times.getFirst(), getDiscardedUntilMillis(new EventFilter()));
-    assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 3 << 20);
+    assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 2 << 20);
   }
 
   private int createTenantRecord(String tenant, String id) {
@@ -180,8 +180,9 @@ class EventHistoryTest {
 
   /** LOSS-690. */
   @Test
-  void writesWithLongIdsAreKeptAsPromised() {
+  void writesWithLongIdsAreKeptAsPromised() throws IOException {
     resizeRepeatedly(createTenantRecord("tenant", "u".repeat(60)), 60_000);
+    assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 3 << 20);
     int count = listEvents(new EventFilter(), EventReader::getKind).size();
     assertTrue(count >= 25_000, "count " + count);
   }
@@ -205,6 +206,7 @@ class EventHistoryTest {
       assertEquals(numbers.getLast() - numbers.getFirst() + 1, numbers.size());
       assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 3 << 20);
     }
+    assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 2 << 20);
   }
 
   /** LOSS-690. */
