@@ -22,6 +22,14 @@ final class TopologyChangeBuffer {
   /** Each stream repeats the scope, so the timeout doubles while they all are late. */
   private static final int MAX_DOUBLING_COUNT = 4;
 
+  /**
+   * A slower clock of the controller looks like a growing delay, which only a new stream resets.
+   * One whose delay stays this far above its minimum is replaced before its messages are too old.
+   */
+  private static final long MAX_DELAY_GROWTH_NANOS = 100_000_000;
+
+  private static final long DELAY_GROWTH_TIMEOUT_NANOS = 10_000_000_000L;
+
   private final LongSupplier nanoClock;
 
   /** By the link without its state. */
@@ -34,6 +42,11 @@ final class TopologyChangeBuffer {
 
   /** The earliest time at which the controller can have created the last message. */
   private long createdNanos;
+
+  private long minDelayNanos;
+
+  /** The last time at which {@link #checkDelayGrowth} found no reason to replace the stream. */
+  private long lowDelayTimeNanos;
 
   private boolean isLate;
   private long lateSinceNanos;
@@ -48,10 +61,11 @@ final class TopologyChangeBuffer {
   /** Must precede the transmission of the stream's call. */
   synchronized void startStream() {
     startNanos = nanoClock.getAsLong();
+    minDelayNanos = Long.MAX_VALUE;
     isLate = false;
   }
 
-  /** Returns false if the stream should be replaced, since its messages arrive too old. */
+  /** Returns false if the stream should be replaced, since its messages arrive too late. */
   synchronized boolean addMessage(TopologyView message) {
     long nowNanos = nanoClock.getAsLong();
     long elapsedNanos = (long) (message.getWatchElapsedMs() * 1e6);
@@ -76,7 +90,17 @@ final class TopologyChangeBuffer {
       changedLinks.put(key, link);
     }
     notifyAll();
-    return checkLateness(message, nowNanos);
+    return checkLateness(message, nowNanos) && checkDelayGrowth(message, nowNanos);
+  }
+
+  private boolean checkDelayGrowth(TopologyView message, long nowNanos) {
+    long delayNanos = nowNanos - createdNanos;
+    minDelayNanos = Math.min(minDelayNanos, delayNanos);
+    // checkLateness replaces a late stream, with a backoff.
+    if (delayNanos - minDelayNanos <= MAX_DELAY_GROWTH_NANOS || isLate || message.getIncomplete()) {
+      lowDelayTimeNanos = nowNanos;
+    }
+    return nowNanos - lowDelayTimeNanos <= DELAY_GROWTH_TIMEOUT_NANOS;
   }
 
   private boolean checkLateness(TopologyView message, long nowNanos) {

@@ -52,6 +52,28 @@ class TopologyChangeBufferTest {
   }
 
   @Test
+  void slowControllerClockWithholdsNoMessage() throws InterruptedException {
+    buffer.startStream();
+    int streamCount = 1;
+    long startMillis = nowMillis;
+    for (int index = 0; index < 10_000; index++) {
+      nowMillis += 100;
+      // The clock rates differ by 0.9%.
+      double elapsedMillis = 0.991 * (nowMillis - startMillis);
+      boolean isKept = buffer.addMessage(createMessage().setWatchElapsedMs(elapsedMillis).build());
+      double expectedAgeMillis = 100 + nowMillis - startMillis - elapsedMillis;
+      assertTrue(expectedAgeMillis < 300, "age " + expectedAgeMillis);
+      assertEquals(expectedAgeMillis, buffer.takeMessage().getAgeMs(), 0.01);
+      if (!isKept) {
+        buffer.startStream();
+        startMillis = nowMillis;
+        streamCount++;
+      }
+    }
+    assertTrue(streamCount < 50, "streams " + streamCount);
+  }
+
+  @Test
   void streamIsReplacedOnceItsMessagesStayTooOld() {
     for (int timeoutMillis : new int[] {1_000, 2_000}) {
       buffer.startStream();
