@@ -56,10 +56,12 @@ class IdentifierReuseTest {
     for (int seed = 1; seed <= 3; seed++) {
       restoreBackup(backup.toByteString(), seed);
       assertFalse(cluster.getState().getRecord(0).isConfirmed());
+      long restoredRevision = cluster.getState().getRecord(0).revision();
+      assertTrue(restoredRevision > revision);
       reportLostLabels();
       assertReserveGetsNewLabels();
       assertTrue(cluster.getState().getRecord(0).isConfirmed());
-      assertTrue(cluster.getState().getRecord(0).confirmedRevision() > revision);
+      assertEquals(restoredRevision, cluster.getState().getRecord(0).confirmedRevision());
     }
   }
 

@@ -21,8 +21,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.Event;
 import org.netquorum.api.EventServiceGrpc;
+import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.ListEventsRequest;
 import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
@@ -126,6 +128,19 @@ class HistoryBreakTest extends ThreeRouteFixture {
     returnToSavedState(BreakKind.RESTORE);
     assertEquals(Map.of("kept", "axb"), readPaths());
     assertTrue(readEpoch() > lostEpoch);
+    Reservation added = reserve(createRequest("new", 10, 100_000));
+    assertEquals(ReservationState.INSTALLED, added.getState());
+    assertTrue(isDelivered(added));
+    for (ControllerHost host : deployment.getHosts()) {
+      ClusterStatus status =
+          deployment
+              .startCall(
+                  host.getId(),
+                  ClusterServiceGrpc.getGetStatusMethod(),
+                  GetStatusRequest.getDefaultInstance())
+              .awaitResponse();
+      assertEquals(List.of(), status.getProblemsList());
+    }
   }
 
   @Test
