@@ -39,6 +39,9 @@ public final class PathOverhead {
   public static final int MIN_JUMBO_MTU_BYTES =
       MIN_JUMBO_PACKET_BYTES + getAddedBytes(Payload.IPV4, false);
 
+  public static final int ONE_LABEL_JUMBO_MTU_BYTES =
+      JUMBO_PACKET_BYTES + getAddedBytes(Payload.IPV4, false);
+
   /** The MTU with which every path carries every packet. */
   public static final int MAX_MTU_BYTES =
       MAX_JUMBO_PACKET_BYTES + getAddedBytes(Payload.ETHERNET, true);
@@ -53,7 +56,7 @@ public final class PathOverhead {
           JUMBO_PACKET_BYTES + getAddedBytes(Payload.ETHERNET, true),
           JUMBO_PACKET_BYTES + getAddedBytes(Payload.ETHERNET, false),
           JUMBO_PACKET_BYTES + getAddedBytes(Payload.IPV4, true),
-          JUMBO_PACKET_BYTES + getAddedBytes(Payload.IPV4, false),
+          ONE_LABEL_JUMBO_MTU_BYTES,
           MIN_JUMBO_MTU_BYTES,
           STANDARD_MTU_BYTES,
           getRequiredMtuBytes(Payload.IPV4, true) + TAG_BYTES,

@@ -132,9 +132,23 @@ class LinkProbeTest {
     assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
   }
 
+  /** LOSS-640. */
+  @ParameterizedTest
+  @ValueSource(ints = {1530, 2000, 9000})
+  void pathGetsOneLabelOnceItsLinkIsRaisedWithoutACarrierLoss(int mtuBytes) {
+    cabling.setMtu(new PortId(0, 1), mtuBytes);
+    startVerifiedNetwork();
+    deployment.getEvents().runFor(10_000);
+    Reservation reservation = reservePath(100_000);
+    assertEquals(3, dataPlane.tracePacket(reservation).pathRules().size());
+    cabling.setMtu(new PortId(0, 1), 9004);
+    deployment.getEvents().runFor(PERIOD_MILLIS + 20_000);
+    assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
+  }
+
   @Test
-  void mtuThatIsRaisedWithoutACarrierLossIsNotMeasured() {
-    cabling.setMtu(new PortId(0, 1), 1530);
+  void largestMtuThatIsLoweredWithoutACarrierLossIsNotMeasured() {
+    cabling.setMtu(new PortId(0, 1), 9300);
     startVerifiedNetwork();
     deployment.getEvents().runFor(10_000);
     cabling.setMtu(new PortId(0, 1), 9004);

@@ -362,11 +362,12 @@ final class PortProber extends ProbeScheduler.Task {
     if (attemptCount == 0 && result.state() == State.PENDING && result.mtuBytes() == 0) {
       return ProbeSizes.INITIAL_MTUS_BYTES;
     }
-    return List.of(
-        attemptCount == 0 && isMtuFinal() ? ProbeSizes.getPeriodicMtuBytes(result.mtuBytes()) : 0);
+    return attemptCount == 0 && isMtuFinal()
+        ? ProbeSizes.listPeriodicMtusBytes(result.mtuBytes())
+        : List.of(0);
   }
 
-  /** Equipment counts an oversized probe as an error, so a sufficient MTU is not measured again. */
+  /** Equipment counts an oversized probe as an error, so a sufficient MTU is only checked for a change. */
   private boolean isMtuFinal() {
     return isMeasured && !PathOverhead.restrictsSegments(result.mtuBytes());
   }

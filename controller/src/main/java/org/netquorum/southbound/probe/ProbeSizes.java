@@ -25,6 +25,20 @@ final class ProbeSizes {
   }
 
   /**
+   * Returns the sizes of a round on a link with {@code mtuBytes}. One that is raised to hold only
+   * one label above jumbo packets must lose its segments, so a smaller link also gets a probe that
+   * fails until then.
+   */
+  static List<Integer> listPeriodicMtusBytes(int mtuBytes) {
+    if (mtuBytes >= PathOverhead.ONE_LABEL_JUMBO_MTU_BYTES) {
+      return List.of(getPeriodicMtuBytes(mtuBytes));
+    }
+    return List.of(
+        mtuBytes < MIN_JUMBO_MTU_BYTES ? MIN_JUMBO_MTU_BYTES : PathOverhead.ONE_LABEL_JUMBO_MTU_BYTES,
+        mtuBytes);
+  }
+
+  /**
    * Returns the sizes of one attempt of a measurement. Only a link that has passed a jumbo size
    * gets the larger ones.
    *
