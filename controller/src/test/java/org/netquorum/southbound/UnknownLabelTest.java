@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.southbound.openflow.TestRules.PIPELINE;
 import static org.netquorum.southbound.openflow.TestRules.createForeignRule;
 
@@ -233,6 +234,18 @@ class UnknownLabelTest {
     target.foreignRules.add(createEntryRule(port));
     assertPrioritiesAfterAudit(DROP_PRIORITY);
     assertTrue(getConditions().get("s0 FOREIGN_RULE").endsWith("link on port " + port));
+  }
+
+  @Test
+  void foreignRuleAboveTheDropRuleGetsUnknownLabels() {
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    target.foreignRules.add(createForeignRule(0, DROP_PRIORITY + 1, 0, FlowMatch.ANY));
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(getConditions().containsKey("s0 FOREIGN_RULE"));
+    expectFailure(
+        "SECURITY-23",
+        "gets the label",
+        () -> assertFalse(reachesForeignRule(ACCESS_PORT, 78), "the foreign rule gets the label"));
   }
 
   /** Regression test of OUTAGE-65. */

@@ -2,6 +2,7 @@ package org.netquorum.view;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.view.TopologyViewTest.createRequest;
 
 import io.grpc.stub.ServerCallStreamObserver;
@@ -95,6 +96,23 @@ class TopologyWatchTest {
     assertEquals(
         List.of(2),
         stream.messages.getFirst().getLinksList().stream().map(SimulatedViews::getLink).toList());
+  }
+
+  /** The stream stays ready while its messages fit the window of a client that does not read. */
+  @Test
+  void messageThatWaitsInTheClientsLibraryKeepsItsAge() throws InterruptedException {
+    startCluster(4);
+    RecordingStream stream = openWatch(createRequest());
+    runUntil(() -> !stream.messages.isEmpty());
+    cluster.toggleLink(1);
+    cluster.network.runMillis(2000);
+    runUntil(() -> stream.messages.size() > 1);
+
+    double ageMillis = stream.messages.getFirst().getAgeMs();
+    expectFailure(
+        "WRONG-39",
+        "misses a change",
+        () -> assertTrue(ageMillis >= 2000, "age_ms " + ageMillis + " misses a change of 2 s ago"));
   }
 
   @Test

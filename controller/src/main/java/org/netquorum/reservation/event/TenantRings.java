@@ -101,7 +101,9 @@ final class TenantRings {
     return byteCount + sharedRing.getByteCount();
   }
 
-  /** Returns the size of {@link #REQUIRED_EVENT_COUNT} average events per ring. Requires one event. */
+  /**
+   * Returns the size of {@link #REQUIRED_EVENT_COUNT} average events per ring. Requires one event.
+   */
   long computeRequiredBytes() {
     return getByteCount() * REQUIRED_EVENT_COUNT / eventCount * ringsByTenant.size();
   }

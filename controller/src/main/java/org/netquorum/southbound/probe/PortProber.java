@@ -367,7 +367,10 @@ final class PortProber extends ProbeScheduler.Task {
         : List.of(0);
   }
 
-  /** Equipment counts an oversized probe as an error, so a sufficient MTU is only checked for a change. */
+  /**
+   * Equipment counts an oversized probe as an error, so a sufficient MTU is only checked for a
+   * change.
+   */
   private boolean isMtuFinal() {
     return isMeasured && !PathOverhead.restrictsSegments(result.mtuBytes());
   }

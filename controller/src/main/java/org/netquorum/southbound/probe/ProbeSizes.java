@@ -34,7 +34,9 @@ final class ProbeSizes {
       return List.of(getPeriodicMtuBytes(mtuBytes));
     }
     return List.of(
-        mtuBytes < MIN_JUMBO_MTU_BYTES ? MIN_JUMBO_MTU_BYTES : PathOverhead.ONE_LABEL_JUMBO_MTU_BYTES,
+        mtuBytes < MIN_JUMBO_MTU_BYTES
+            ? MIN_JUMBO_MTU_BYTES
+            : PathOverhead.ONE_LABEL_JUMBO_MTU_BYTES,
         mtuBytes);
   }
 
