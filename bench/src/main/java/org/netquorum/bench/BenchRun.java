@@ -160,8 +160,9 @@ public final class BenchRun {
     Measurements measurements =
         new Measurements(workload.getPhases(), options.intervalMillis * 1000L);
     RequestSender sender = new RequestSender(clients, network, history, reservations, runPrefix);
+    SwitchReader switchReader = SwitchReader.createForEmulators(emulators);
     RestorationTracker restorations =
-        new RestorationTracker(network, emulators, reservations, measurements, shard);
+        new RestorationTracker(network, switchReader, reservations, measurements, shard);
     NetworkEvents networkEvents = new NetworkEvents(network, emulators, reservations, restorations);
     List<NetworkEvents.ScheduledFailure> failures =
         options.failures.stream().map(networkEvents::parseFailure).toList();
@@ -169,6 +170,9 @@ public final class BenchRun {
         new FlappingLinks(network, options.flappingLinkCount, workloadOptions.seed);
     List<Integer> stormIndexes =
         hasStorm(workload) ? flappingLinks.readFileIndexes(topologyFile) : List.of();
+    FlapRerouteTracker flapReroutes =
+        new FlapRerouteTracker(
+            network, switchReader, reservations, measurements, flappingLinks.getLinks(), shard);
     HealthyWrites healthyWrites = new HealthyWrites(network, measurements);
     excludeFlappingLinks(workload, flappingLinks, healthyWrites);
     workload.getFailures().forEach(healthyWrites::excludeElement);
@@ -208,6 +212,8 @@ public final class BenchRun {
               + workload.getWarmUpMicros();
       measurements.setOrigin(originMicros);
       monitor.scheduleEvery(POLL_INTERVAL_MILLIS, restorations::poll);
+      scheduleStorms(workload, stormIndexes, flapReroutes, faultThread);
+      monitor.scheduleEvery(POLL_INTERVAL_MILLIS, () -> flapReroutes.poll(MicrosClock.getMicros()));
       probeThread.scheduleEvery(
           shard.scaleInterval(2 * PROBE_INTERVAL_MILLIS),
           () -> prober.sampleCluster(recorder.getChangedSwitches()));
@@ -230,7 +236,6 @@ public final class BenchRun {
       }
       failures.forEach(failure -> restorations.expectFailure(originMicros + failure.atMicros()));
       if (shard.isFirst()) {
-        scheduleStorms(workload, stormIndexes, faultThread);
         scheduleFailures(failures, networkEvents, healthyWrites, faultThread);
       }
 
@@ -265,7 +270,8 @@ public final class BenchRun {
           audit.waitUntilIdle();
         }
         monitor.finish();
-        extras.putAll(restorations.finish(options.ruleChangesPerSecond));
+        extras.putAll(restorations.finish(options.ruleChangesPerSecond, MicrosClock.getMicros()));
+        extras.put("flap_reroute", flapReroutes.finish());
         EmulatorStatus switches = emulators.getStatus();
         extras.put("rule_count", switches.getRuleCount());
         extras.put("static_rule_count", switches.getStaticRuleCount());
@@ -317,10 +323,13 @@ public final class BenchRun {
   }
 
   private void scheduleStorms(
-      Workload workload, List<Integer> linkIndexes, EventScheduler scheduler) {
+      Workload workload, List<Integer> linkIndexes, FlapRerouteTracker flapReroutes, EventScheduler scheduler) {
     long phaseStartMicros = originMicros;
     for (Phase phase : workload.getPhases()) {
       if (phase.flapsPerSecond() > 0) {
+        flapReroutes.addStorm(phaseStartMicros, phaseStartMicros + phase.getDurationMicros());
+      }
+      if (phase.flapsPerSecond() > 0 && shard.isFirst()) {
         scheduler.scheduleAt(
             phaseStartMicros,
             () ->

@@ -34,6 +34,7 @@ final class Measurements {
   private final Map<Long, Long> notInstalledCountsByPhaseStart = new TreeMap<>();
   private final Map<String, Long> unmeasuredOutcomeCounts = new TreeMap<>();
   private final Map<Long, Long> longestGapMicrosByPhaseStart = new TreeMap<>();
+  private final NavigableMap<Long, Long> failureCountsByStartSecond = new TreeMap<>();
   private long originMicros;
   private long durationMicros;
   private long notInstalledCount;
@@ -119,7 +120,9 @@ final class Measurements {
       unmeasuredOutcomeCounts.merge(outcome, 1L, Long::sum);
       return;
     }
-    if (metric != Metric.FAILURE) {
+    if (metric == Metric.FAILURE) {
+      failureCountsByStartSecond.merge(operation.atMicros() / 1_000_000, 1L, Long::sum);
+    } else {
       durationMicros = Math.max(durationMicros, endMicros);
     }
     for (Statistics statistics : selectSubsets(operation.kind(), operation.atMicros(), endMicros)) {
@@ -233,6 +236,7 @@ final class Measurements {
     report.put("longest_write_gap_ms", longestGapMicros / 1e3);
     report.put("not_installed_count", notInstalledCount);
     report.put("unmeasured_outcome_counts", unmeasuredOutcomeCounts);
+    report.put("failure_counts_by_start_second", failureCountsByStartSecond);
     report.put("operations", reportKinds(statisticsByKind, seconds));
     List<Object> phases = new ArrayList<>();
     phasesByStart.forEach((startMicros, entry) -> {

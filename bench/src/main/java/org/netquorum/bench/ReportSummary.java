@@ -47,8 +47,22 @@ public final class ReportSummary {
     if (report.path("restoration").has("affected_count")) {
       text.append("  restoration %s%n".formatted(report.path("restoration")));
     }
+    if (report.path("flap_reroute").has("affected_count")) {
+      JsonNode summary = report.path("flap_reroute_ms");
+      text.append(
+          "  restoration off flapping links: p50 %.0f ms, p99 %.0f ms %s%n"
+              .formatted(
+                  summary.path("p50").asDouble(),
+                  summary.path("p99").asDouble(),
+                  report.path("flap_reroute")));
+    }
     if (report.path("switchover").has("affected_count")) {
       text.append("  switchover %s%n".formatted(report.path("switchover")));
+    }
+    if (!report.path("failure_counts_by_start_second").isEmpty()) {
+      text.append(
+          "  failed requests by the second of their start %s%n"
+              .formatted(report.path("failure_counts_by_start_second")));
     }
     return text.toString();
   }

@@ -19,18 +19,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.bench.LiveReservations.Route;
 import org.netquorum.bench.Statistics.Metric;
-import org.netquorum.emulator.EmulatorClient;
 import org.netquorum.emulator.wire.Event;
 import org.netquorum.emulator.wire.EventLog;
 import org.netquorum.emulator.wire.Packet;
 import org.netquorum.emulator.wire.Trace;
-import org.netquorum.emulator.wire.TraceHop;
 import org.netquorum.history.NetworkIndex;
 
 /**
- * Measures the time from a failure until the flow caches forward an affected reservation on a
+ * Measures the time from a failure until the flow caches first forward an affected reservation on a
  * working path, in each of its directions. Both times are the emulators': the second is read from
- * the rules of a trace, so it depends neither on which rule changed nor on when the trace is made.
+ * the rules of a trace. A trace shows only the newest rules, and a resize rewrites the ingress
+ * rule, so every new ingress rule is traced at the next poll. A reservation that is still broken at
+ * the repair, or at the end of the run, counts with that time, unless its endpoint has failed.
  * For a protected reservation this is a switchover, unless it is known to have no working standby.
  *
  * <p>The {@code on} methods are thread-safe; the others run on one thread at a time.
@@ -44,14 +44,16 @@ final class RestorationTracker {
     private final Change failure;
     private final boolean isSwitchover;
 
-    /** The time of the newest ingress rule that a trace has seen. */
+    /**
+     * The time of the newest ingress rule that a trace has seen. It starts at 0, since a rule from
+     * before the failure may have moved the reservation off {@code route}.
+     */
     private long tracedMicros;
 
     Outage(Route route, Change failure, boolean isSwitchover) {
       this.isSwitchover = isSwitchover;
       this.route = route;
       this.failure = failure;
-      tracedMicros = failure.timeMicros();
     }
   }
 
@@ -62,18 +64,15 @@ final class RestorationTracker {
   private static final int UNCHANGED_TRACE_COUNT = 200;
 
   private final Shard shard;
-  private final EmulatorClient.EventCursor portEvents;
   private final Queue<Long> expectedFailureMicros = new ConcurrentLinkedQueue<>();
   private final NetworkIndex network;
-  private final EmulatorClient emulators;
-  private final EmulatorClient.EventCursor ingressEvents;
+  private final SwitchReader switches;
   private final LiveReservations reservations;
   private final Measurements measurements;
   private final Queue<Change> changes = new ConcurrentLinkedQueue<>();
   private final SequencedMap<String, Outage> outages = new LinkedHashMap<>();
   private final RestorationLowerBound floor = new RestorationLowerBound();
   private final RestorationLowerBound switchoverLowerBound = new RestorationLowerBound();
-  private final TracePacer pacer = new TracePacer();
   private final IntSet failedElements = new IntOpenHashSet();
   private final Int2LongOpenHashMap repairMicros = new Int2LongOpenHashMap();
   private final Long2LongOpenHashMap ingressWriteMicros = new Long2LongOpenHashMap();
@@ -83,22 +82,20 @@ final class RestorationTracker {
 
   RestorationTracker(
       NetworkIndex network,
-      EmulatorClient emulators,
+      SwitchReader switches,
       LiveReservations reservations,
       Measurements measurements,
       Shard shard) {
     this.shard = shard;
-    portEvents = emulators.openEventCursor(EventLog.PORTS);
     this.network = network;
-    this.emulators = emulators;
+    this.switches = switches;
     this.reservations = reservations;
     this.measurements = measurements;
-    ingressEvents = emulators.openEventCursor(EventLog.INGRESS_RULES);
   }
 
   void start() {
-    ingressEvents.skipToEnd();
-    portEvents.skipToEnd();
+    switches.skipEvents(EventLog.INGRESS_RULES);
+    switches.skipEvents(EventLog.PORTS);
   }
 
   /** Announces a failure that the first shard will inject at {@code timeMicros}. Thread-safe. */
@@ -120,14 +117,13 @@ final class RestorationTracker {
   void poll() {
     // Otherwise the emulators would send the events of all shards' writes to every shard.
     if (shard.count() > 1 && outages.isEmpty() && changes.isEmpty() && !isFailureDue()) {
-      ingressEvents.skipToEnd();
+      switches.skipEvents(EventLog.INGRESS_RULES);
     }
     if (!shard.isFirst()) {
-      portEvents.readEvents(this::recordSwitchEvent);
+      switches.readEvents(EventLog.PORTS, this::recordSwitchEvent);
     }
     Int2ObjectOpenHashMap<Change> failures = new Int2ObjectOpenHashMap<>();
     for (Change change; (change = changes.poll()) != null; ) {
-      pacer.stop();
       if (change.up()) {
         repairMicros.put(change.element(), change.timeMicros());
         failedElements.remove(change.element());
@@ -137,36 +133,33 @@ final class RestorationTracker {
       }
     }
     if (!failures.isEmpty()) {
-      boolean isOnlyFailure = outages.isEmpty();
       reservations.getRoutes().forEach(route -> findOutage(route, failures));
-      if (isOnlyFailure) {
-        pacer.start(outages.size(), MicrosClock.getMicros());
-      }
     }
-    ingressEvents.readEvents(this::recordIngressEvent);
+    switches.readEvents(EventLog.INGRESS_RULES, this::recordIngressEvent);
     counts.putIfAbsent("released_count", 0L);
     outages
         .values()
         .removeIf(outage -> {
           boolean isReleased = !reservations.containsId(outage.route.id());
-          if (isReleased) {
+          if (isReleased && getRepairMicros(outage) == Long.MAX_VALUE) {
             countOutcome(outage, "released_count");
+          } else if (isReleased) {
+            recordCensoredSample(outage, "repaired_first_count", getRepairMicros(outage));
           }
           return isReleased;
         });
     List<Outage> candidates = new ArrayList<>();
-    int remainingTraceCount = pacer.getMaxTraceCount();
     int unchangedCount = 0;
-    int changedCount = 0;
+    int incompleteCount = 0;
     for (Outage outage : outages.values()) {
-      boolean isChanged = getIngressMicros(outage) > outage.tracedMicros;
-      changedCount += isChanged ? 1 : 0;
-      if ((isChanged || unchangedCount++ < UNCHANGED_TRACE_COUNT)
-          && (outage.route.isProtected() || remainingTraceCount-- > 0)) {
+      long ingressMicros = getIngressMicros(outage);
+      // An outage with a new ingress rule may lack only a transit rule, so it has its own budget.
+      if (ingressMicros > outage.tracedMicros
+          || (ingressMicros > outage.failure.timeMicros() ? incompleteCount++ : unchangedCount++)
+              < UNCHANGED_TRACE_COUNT) {
         candidates.add(outage);
       }
     }
-    pacer.recordProgress(changedCount, MicrosClock.getMicros());
     candidates.forEach(outage -> outages.putLast(outage.route.id(), outage));
     traceOutages(candidates);
   }
@@ -266,7 +259,7 @@ final class RestorationTracker {
 
   private void traceOutages(List<Outage> candidates) {
     List<List<Trace>> traces =
-        emulators.tracePacketGroups(
+        switches.tracePacketGroups(
             candidates.stream().map(outage -> outage.route.packets()).toList());
     for (int index = 0; index < candidates.size(); index++) {
       updateOutage(candidates.get(index), traces.get(index));
@@ -274,57 +267,70 @@ final class RestorationTracker {
   }
 
   private void updateOutage(Outage outage, List<Trace> traces) {
-    long restoredMicros = 0;
+    long failureMicros = outage.failure.timeMicros();
+    outage.tracedMicros = Math.max(outage.tracedMicros, failureMicros);
     for (Trace trace : traces) {
       // A trace of an older rule leaves the outage a candidate until the cache has the new one.
       outage.tracedMicros = Math.max(outage.tracedMicros, trace.getHops(0).getRuleTimeUs());
-      restoredMicros = Math.max(restoredMicros, getForwardingMicros(trace));
     }
-    if (restoredMicros == Long.MAX_VALUE) {
+    Delivery delivery = Delivery.fromTraces(network, traces);
+    if (delivery == null) {
+      return;
+    }
+    long repairedMicros = getRepairMicros(outage);
+    boolean usesFailedElement = usesElement(delivery.directions(), outage.failure.element());
+    if (usesFailedElement && repairedMicros == Long.MAX_VALUE) {
+      // The next poll learns the time of the repair.
       return;
     }
     outages.remove(outage.route.id());
-    reservations.updatePath(
-        outage.route.id(),
-        traces.stream()
-            .flatMap(trace -> trace.getHopsList().stream().limit(trace.getHopsCount() - 1L))
-            .mapToInt(hop -> network.findDirection(hop.getSwitch(), hop.getOutPort()))
-            .toArray());
-    long failureMicros = outage.failure.timeMicros();
-    long repair = repairMicros.get(outage.failure.element());
-    if (restoredMicros <= failureMicros || (repair > failureMicros && repair < restoredMicros)) {
-      countOutcome(outage, "repaired_first_count");
-      return;
-    }
-    countOutcome(outage, "restored_count");
-    floor.addRestoration(failureMicros, traces);
-    long durationMicros = restoredMicros - failureMicros;
-    Metric metric = outage.isSwitchover ? Metric.SWITCHOVER : Metric.RESTORE;
-    measurements.recordSample(metric, failureMicros, restoredMicros, durationMicros);
-    if (outage.isSwitchover) {
-      switchoverLowerBound.addRestoration(failureMicros, traces);
-      if (isRegional(outage.route)) {
-        measurements.recordSample(
-            Metric.REGIONAL_SWITCHOVER, failureMicros, restoredMicros, durationMicros);
+    reservations.updatePath(outage.route.id(), delivery.directions());
+    if (usesFailedElement || delivery.sinceMicros() > repairedMicros) {
+      recordCensoredSample(outage, "repaired_first_count", repairedMicros);
+    } else if (delivery.sinceMicros() <= failureMicros) {
+      countOutcome(outage, "moved_earlier_count");
+    } else {
+      countOutcome(outage, "restored_count");
+      floor.addRestoration(failureMicros, traces);
+      if (outage.isSwitchover) {
+        switchoverLowerBound.addRestoration(failureMicros, traces);
       }
+      recordSample(outage, delivery.sinceMicros());
     }
   }
 
-  /**
-   * Returns since when an active flow is delivered as in {@code trace}, or {@link Long#MAX_VALUE}.
-   * A switch that got the flow before its rule has cached the miss, until its next revalidation.
-   */
-  static long getForwardingMicros(Trace trace) {
-    if (trace.getOutcome() != Trace.Outcome.DELIVERED) {
-      return Long.MAX_VALUE;
+  private boolean usesElement(int[] directions, int element) {
+    return Arrays.stream(directions)
+        .anyMatch(direction ->
+            element == direction / 2
+                || element == ~network.getSource(direction)
+                || element == ~network.getTarget(direction));
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if no repair has followed the failure of {@code outage}. */
+  private long getRepairMicros(Outage outage) {
+    long timeMicros = repairMicros.get(outage.failure.element());
+    return timeMicros > outage.failure.timeMicros() ? timeMicros : Long.MAX_VALUE;
+  }
+
+  /** No controller could have restored a reservation whose endpoint has failed. */
+  private void recordCensoredSample(Outage outage, String outcome, long endMicros) {
+    countOutcome(outage, outcome);
+    if (!isEndpoint(outage.route, ~outage.failure.element())) {
+      countOutcome(outage, "censored_count");
+      recordSample(outage, endMicros);
     }
-    long arrivalMicros = 0;
-    for (TraceHop hop : trace.getHopsList()) {
-      if (hop.getRuleTimeUs() > arrivalMicros) {
-        arrivalMicros = hop.getCacheTimeUs() == 0 ? Long.MAX_VALUE : hop.getCacheTimeUs();
-      }
+  }
+
+  private void recordSample(Outage outage, long endMicros) {
+    long failureMicros = outage.failure.timeMicros();
+    long durationMicros = endMicros - failureMicros;
+    Metric metric = outage.isSwitchover ? Metric.SWITCHOVER : Metric.RESTORE;
+    measurements.recordSample(metric, failureMicros, endMicros, durationMicros);
+    if (outage.isSwitchover && isRegional(outage.route)) {
+      measurements.recordSample(
+          Metric.REGIONAL_SWITCHOVER, failureMicros, endMicros, durationMicros);
     }
-    return arrivalMicros;
   }
 
   private static void incrementCount(Map<String, Long> section, String name) {
@@ -339,12 +345,17 @@ final class RestorationTracker {
   }
 
   /** Classifies the remaining outages, and returns the sections of the report with the counts. */
-  Map<String, Map<String, Long>> finish(int ruleChangesPerSecond) {
+  Map<String, Map<String, Long>> finish(int ruleChangesPerSecond, long nowMicros) {
     poll();
     traceOutages(List.copyOf(outages.values()));
     counts.put("unrestored_count", 0L);
     switchoverCounts.put("unrestored_count", 0L);
-    outages.values().forEach(outage -> countOutcome(outage, "unrestored_count"));
+    counts.putIfAbsent("censored_count", 0L);
+    switchoverCounts.putIfAbsent("censored_count", 0L);
+    for (Outage outage : outages.values()) {
+      recordCensoredSample(
+          outage, "unrestored_count", Math.min(nowMicros, getRepairMicros(outage)));
+    }
     counts.put(
         "max_ingress_write_count", (long) ingressWriteCounts.values().intStream().max().orElse(0));
     floor.addToReport(ruleChangesPerSecond, counts);

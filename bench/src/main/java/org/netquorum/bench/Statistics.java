@@ -23,6 +23,8 @@ final class Statistics {
     SWITCHOVER,
     /** The subset of {@link #SWITCHOVER} whose failed path lay within one region. */
     REGIONAL_SWITCHOVER,
+    /** From the start of a flap storm until a path has left the flapping links. */
+    FLAP_REROUTE,
     VIEW_AGE,
     VIEW_READ,
     /** From a link change until every controller has shown it. */

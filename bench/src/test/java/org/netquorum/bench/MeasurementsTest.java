@@ -53,5 +53,6 @@ class MeasurementsTest {
     assertEquals(500, report.at("/write_ms/max").asDouble(), 1);
     assertEquals(700, report.get("longest_write_gap_ms").asDouble());
     assertEquals(2, report.get("timeline").size());
+    assertEquals("{\"0\":1}", report.get("failure_counts_by_start_second").toString());
   }
 }

@@ -23,7 +23,7 @@ class RestorationTest {
   }
 
   private static long getForwardingMicros(TraceHop... hops) {
-    return RestorationTracker.getForwardingMicros(createTrace(hops));
+    return Delivery.getForwardingMicros(createTrace(hops));
   }
 
   @Test

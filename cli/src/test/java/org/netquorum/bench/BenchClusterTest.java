@@ -296,7 +296,9 @@ class BenchClusterTest {
     JsonNode report = runCheckedBench("--trace=" + traceFile);
     assertEquals("{\"NOT_FOUND\":1,\"OK\":3}", report.get("outcome_counts").toString());
     assertEquals("[\"large\",\"small\"]", report.get("committed_ids").toString());
-    assertEquals(1, report.at("/restore_ms/count").asInt());
+    assertEquals(2, report.at("/restore_ms/count").asInt());
+    assertEquals(1, report.at("/restoration/restored_count").asInt());
+    assertEquals(1, report.at("/restoration/censored_count").asInt());
     assertEquals(1, report.at("/restoration/unrestored_count").asInt());
   }
 
