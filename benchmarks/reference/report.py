@@ -11,7 +11,7 @@ from .plan import LAUNCHER, Phase, Plan, read_json, read_plan, write_json
 from .sampling import parse_gc_pauses
 
 LATENCY_KEYS = ("commit_ms", "install_ms", "write_ms", "read_ms", "restore_ms", "switchover_ms", "regional_switchover_ms",
-                "view_age_ms", "schedule_lag_ms")
+                "flap_reroute_ms", "view_age_ms", "schedule_lag_ms")
 # Every other outcome is a failure: the cluster did not decide the request.
 ANSWERS = ("OK", "NOT_FOUND", "ALREADY_EXISTS", "NO_PATH", "NO_CAPACITY")
 # Covers asymmetric delays, which a measurement of a clock offset cannot detect.
@@ -142,9 +142,11 @@ class Results:
         restoration = sum_counts([report["restoration"] for report in self.reports.values() if "restoration" in report])
         restoration.pop("max_ingress_write_count", None)
         switchover = sum_counts([report.get("switchover", {}) for report in self.reports.values()])
+        flap_reroute = sum_counts([report.get("flap_reroute", {}) for report in self.reports.values()])
         return {"controller_count": len(self.plan.controllers), "switch_count": self.plan.switch_count,
                 "origin_epoch_ms": self.origin_millis, "clock_error_ms": math.ceil(max(offsets_millis)) + CLOCK_MARGIN_MILLIS,
-                "restoration": restoration, "switchover": switchover, "errors": self.find_errors(phases), "phases": phases}
+                "restoration": restoration, "switchover": switchover, "flap_reroute": flap_reroute,
+                "errors": self.find_errors(phases), "phases": phases}
 
     def check_history(self, report: dict) -> dict:
         files = [self.directory / host.address / f"{generator_id}.history" for generator_id, host in self.plan.load_generators.items()]

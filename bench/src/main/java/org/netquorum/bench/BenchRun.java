@@ -323,7 +323,10 @@ public final class BenchRun {
   }
 
   private void scheduleStorms(
-      Workload workload, List<Integer> linkIndexes, FlapRerouteTracker flapReroutes, EventScheduler scheduler) {
+      Workload workload,
+      List<Integer> linkIndexes,
+      FlapRerouteTracker flapReroutes,
+      EventScheduler scheduler) {
     long phaseStartMicros = originMicros;
     for (Phase phase : workload.getPhases()) {
       if (phase.flapsPerSecond() > 0) {

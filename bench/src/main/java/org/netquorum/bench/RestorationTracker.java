@@ -30,8 +30,8 @@ import org.netquorum.history.NetworkIndex;
  * working path, in each of its directions. Both times are the emulators': the second is read from
  * the rules of a trace. A trace shows only the newest rules, and a resize rewrites the ingress
  * rule, so every new ingress rule is traced at the next poll. A reservation that is still broken at
- * the repair, or at the end of the run, counts with that time, unless its endpoint has failed.
- * For a protected reservation this is a switchover, unless it is known to have no working standby.
+ * the repair, or at the end of the run, counts with that time, unless its endpoint has failed. For
+ * a protected reservation this is a switchover, unless it is known to have no working standby.
  *
  * <p>The {@code on} methods are thread-safe; the others run on one thread at a time.
  */
