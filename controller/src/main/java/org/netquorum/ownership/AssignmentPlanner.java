@@ -1,7 +1,5 @@
 package org.netquorum.ownership;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +9,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.ControllerStatus.State;
 
-/** Decides which switches change owner. */
+/** Decides which switches need a new owner, and lets the {@link Rebalancer} add other moves. */
 final class AssignmentPlanner {
   /**
    * A switch's connections open and close at slightly different times. Waiting for the remaining
@@ -20,24 +18,15 @@ final class AssignmentPlanner {
   private static final long SETTLE_NANOS = 200_000_000;
 
   private static final long BULK_SETTLE_NANOS = 5_000_000_000L;
+
+  /** Rebalancing takes minutes to correct a whole network's owners in other regions. */
+  private static final long BULK_REMOTE_SETTLE_NANOS = 20_000_000_000L;
+
   private static final long INTERIM_OWNER_GRACE_NANOS = 3_000_000_000L;
-  private static final long REBALANCE_INTERVAL_NANOS = 1_000_000_000;
-  private static final int MIN_REBALANCE_COUNT = 8;
-  private static final int REBALANCE_FRACTION_DIVISOR = 200;
-
-  /**
-   * The ingress rules of one round, unless one switch has more. Reconciling them takes about 0.2 s
-   * of a switch thread (journal/rebalancing-rate.md).
-   */
-  private static final int MAX_REBALANCE_RULE_COUNT = 10_000;
-
-  // A move delays the installations on its switch, so rebalancing starts at a difference of a
-  // quarter, and then continues to a tenth.
-  private static final int START_IMBALANCE_DIVISOR = 4;
-  private static final int STOP_IMBALANCE_DIVISOR = 10;
 
   private final OwnerTable owners;
-  private final IntUnaryOperator ingressCounts;
+  private final OwnerIndex ownerIndex;
+  private final Rebalancer rebalancer;
   private final BulkConnectionDetector bulkConnections = new BulkConnectionDetector();
 
   /**
@@ -51,62 +40,72 @@ final class AssignmentPlanner {
   /** The switches that no controller reached at some time since their owner last did. */
   private final BitSet disconnectedSwitches = new BitSet();
 
-  private long nextBackoffEndNanos = Long.MAX_VALUE;
-  private long nextRebalanceNanos;
-  private boolean rebalancing;
+  /** The switches that were planned for an interim owner, and have had no connected one since. */
+  private final BitSet interimSwitches = new BitSet();
 
-  /** The inventory for which the last round tried to rebalance, and moved nothing; otherwise -1. */
-  private long balancedRevision = -1;
+  private long nextBackoffEndNanos = Long.MAX_VALUE;
+  private long plannedRevision = -1;
 
   /** {@code ingressCounts} maps a switch to the number of reservations that start at it. */
   AssignmentPlanner(OwnerTable owners, IntUnaryOperator ingressCounts) {
-    this.ingressCounts = ingressCounts;
     this.owners = owners;
+    ownerIndex = new OwnerIndex(owners);
+    rebalancer = new Rebalancer(ingressCounts);
   }
 
   /**
-   * Returns whether a round may have a new result although the statuses and owners are unchanged. A
-   * round delays the leader's commits by tens of milliseconds at 30,000 switches.
+   * Returns whether a round may have a new result although the statuses and owners are unchanged.
    */
   boolean isDue(Inventory inventory, long nowNanos) {
-    return (nowNanos >= nextRebalanceNanos
-            && (inventory.getRevision() != balancedRevision || nowNanos >= nextBackoffEndNanos))
+    return rebalancer.isDue(
+            inventory.getRevision() != plannedRevision || nowNanos >= nextBackoffEndNanos, nowNanos)
         || !settlingSinceNanos.isEmpty()
         || !orphanedSinceNanos.isEmpty();
   }
 
   AssignmentRound planRound(Inventory inventory, List<ControllerStatus> statuses, long nowNanos) {
     backoffs.removeExpiredLosses(nowNanos);
-    var round = new AssignmentRound(inventory, owners, statuses, backoffs, nowNanos);
+    var round = new AssignmentRound(inventory, owners, ownerIndex, statuses, backoffs, nowNanos);
     bulkConnections.updateConnections(statuses, inventory.getSwitchCount(), nowNanos);
-    replaceOwners(round, inventory.getSwitchCount(), nowNanos);
-    balancedRevision = -1;
-    if (nowNanos >= nextRebalanceNanos) {
-      nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
-      if (round.getChangeCount() == 0) {
-        rebalanceOwners(round, inventory.getSwitchCount());
-        nextBackoffEndNanos = backoffs.findNextEndNanos(nowNanos);
-        rebalancing = round.getChangeCount() > 0;
-        balancedRevision = rebalancing ? -1 : inventory.getRevision();
-      }
-    }
+    replaceOwners(
+        round,
+        findUnservedSwitches(round, statuses, inventory.getSwitchCount()),
+        statuses.stream().anyMatch(status -> status.state() == State.FAILED),
+        nowNanos);
+    rebalancer.planMoves(round, statuses, inventory.getSwitchCount(), nowNanos);
+    nextBackoffEndNanos = backoffs.findNextEndNanos(nowNanos);
+    plannedRevision = inventory.getRevision();
     return round;
   }
 
-  private void replaceOwners(AssignmentRound round, int switchCount, long nowNanos) {
+  /** Returns the switches whose owner is absent, drained, or known to have no connection. */
+  private BitSet findUnservedSwitches(
+      AssignmentRound round, List<ControllerStatus> statuses, int switchCount) {
+    var unserved = new BitSet();
+    unserved.set(0, switchCount);
+    for (ControllerStatus status : statuses) {
+      BitSet connected = round.copySwitches(status);
+      connected.and(status.connectedSwitches());
+      disconnectedSwitches.andNot(connected);
+      interimSwitches.andNot(connected);
+      if (status.state() != State.DRAINING) {
+        unserved.andNot(status.state() == State.SILENT ? round.copySwitches(status) : connected);
+      }
+    }
+    bulkConnections.retainAwaited(unserved);
+    return unserved;
+  }
+
+  private void replaceOwners(
+      AssignmentRound round, BitSet unserved, boolean hasFailure, long nowNanos) {
     var settling = new Int2LongOpenHashMap();
     var orphaned = new Int2LongOpenHashMap();
-    for (int switchIndex = 0; switchIndex < switchCount; switchIndex++) {
+    for (int switchIndex = unserved.nextSetBit(0);
+        switchIndex >= 0;
+        switchIndex = unserved.nextSetBit(switchIndex + 1)) {
       ControllerStatus owner = round.findRunningOwner(switchIndex);
       boolean retained = owner != null && owner.state() != State.DRAINING;
       boolean connected = owner != null && owner.connectedSwitches().get(switchIndex);
-      if (connected) {
-        disconnectedSwitches.clear(switchIndex);
-      }
-      if (owner != null && retained && (owner.state() == State.SILENT || connected)) {
-        bulkConnections.setAwaited(switchIndex, false);
-        continue;
-      }
       ControllerStatus successor =
           connected
               ? round.findBestController(switchIndex, true)
@@ -116,16 +115,18 @@ final class AssignmentPlanner {
       }
       boolean unowned = owners.getOwner(switchIndex).epoch() == 0;
       if (successor == null || unowned) {
-        bulkConnections.setAwaited(switchIndex, true);
+        bulkConnections.addAwaited(switchIndex);
       }
       boolean connecting = bulkConnections.isConnecting(switchIndex);
-      if (successor != null && (retained || unowned || connecting)) {
+      // A switch that has left a minority opens one connection, and writes wait for it.
+      boolean isFailover = hasFailure && interimSwitches.get(switchIndex);
+      if (successor != null && ((retained && !isFailover) || unowned || connecting)) {
         long sinceNanos = settlingSinceNanos.getOrDefault(switchIndex, nowNanos);
         settling.put(switchIndex, sinceNanos);
+        long bulkNanos =
+            round.isInRegion(successor, switchIndex) ? BULK_SETTLE_NANOS : BULK_REMOTE_SETTLE_NANOS;
         successor =
-            nowNanos - sinceNanos >= (connecting ? BULK_SETTLE_NANOS : SETTLE_NANOS)
-                ? successor
-                : null;
+            nowNanos - sinceNanos >= (connecting ? bulkNanos : SETTLE_NANOS) ? successor : null;
       } else if (successor == null && !retained && !connected) {
         // An interim owner has no connection, but it lets the view report the switch as
         // unreachable.
@@ -142,7 +143,11 @@ final class AssignmentPlanner {
         }
       }
       if (successor != null && !round.isFull()) {
-        round.assignSwitch(switchIndex, successor);
+        MoveReason reason = findReason(switchIndex, owner, successor);
+        round.assignSwitch(switchIndex, successor, reason);
+        if (reason == MoveReason.INTERIM) {
+          interimSwitches.set(switchIndex);
+        }
         // A loss that all controllers shared says nothing about the owner's connection.
         if (owner != null && retained && !disconnectedSwitches.get(switchIndex)) {
           backoffs.recordLoss(
@@ -154,48 +159,19 @@ final class AssignmentPlanner {
     orphanedSinceNanos = orphaned;
   }
 
-  private void rebalanceOwners(AssignmentRound round, int switchCount) {
-    int maxChangeCount = Math.max(MIN_REBALANCE_COUNT, switchCount / REBALANCE_FRACTION_DIVISOR);
-    int freeRuleCount = MAX_REBALANCE_RULE_COUNT;
-    int oversizedIndex = -1;
-    for (int switchIndex = 0;
-        switchIndex < switchCount && round.getChangeCount() < maxChangeCount;
-        switchIndex++) {
-      ControllerStatus better = findBetterOwner(round, switchIndex);
-      if (better != null && ingressCounts.applyAsInt(switchIndex) <= freeRuleCount) {
-        freeRuleCount -= ingressCounts.applyAsInt(switchIndex);
-        round.assignSwitch(switchIndex, better);
-      } else if (better != null) {
-        oversizedIndex = switchIndex;
-      }
+  private MoveReason findReason(
+      int switchIndex, @Nullable ControllerStatus owner, ControllerStatus successor) {
+    if (!successor.connectedSwitches().get(switchIndex)) {
+      return MoveReason.INTERIM;
     }
-    if (round.getChangeCount() == 0 && oversizedIndex >= 0) {
-      round.assignSwitch(oversizedIndex, requireNonNull(findBetterOwner(round, oversizedIndex)));
+    if (owner == null) {
+      return owners.getOwner(switchIndex).epoch() == 0
+          ? MoveReason.UNOWNED
+          : MoveReason.OWNER_FAILED;
     }
-  }
-
-  private @Nullable ControllerStatus findBetterOwner(AssignmentRound round, int switchIndex) {
-    ControllerStatus owner = round.findRunningOwner(switchIndex);
-    ControllerStatus best = round.findBestController(switchIndex, true);
-    return owner != null
-            && owner.isEligible()
-            && best != null
-            && best.state() == State.STABLE
-            && !round.isInBackoff(best, switchIndex)
-            && isImprovement(round, switchIndex, owner, best)
-        ? best
-        : null;
-  }
-
-  private boolean isImprovement(
-      AssignmentRound round, int switchIndex, ControllerStatus owner, ControllerStatus candidate) {
-    boolean candidateInRegion = round.isInRegion(candidate, switchIndex);
-    if (candidateInRegion != round.isInRegion(owner, switchIndex)) {
-      return candidateInRegion;
+    if (owner.state() == State.DRAINING) {
+      return MoveReason.OWNER_DRAINED;
     }
-    int ownerCount = round.getSwitchCount(owner);
-    return ownerCount - round.getSwitchCount(candidate)
-        > Math.max(
-            1, ownerCount / (rebalancing ? STOP_IMBALANCE_DIVISOR : START_IMBALANCE_DIVISOR));
+    return interimSwitches.get(switchIndex) ? MoveReason.CONNECTED : MoveReason.OWNER_DISCONNECTED;
   }
 }

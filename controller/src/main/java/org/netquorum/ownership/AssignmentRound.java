@@ -1,7 +1,11 @@
 package org.netquorum.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
-import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.wire.Assignment;
 import org.netquorum.ownership.wire.OwnershipCommand;
@@ -31,7 +34,9 @@ final class AssignmentRound {
   private final OwnerTable owners;
   private final @Nullable ControllerStatus[] statusById = new ControllerStatus[Member.MAX_ID + 1];
   private final ControllerStatus[] eligibleControllers;
-  private final ControllerStatus[] drainedControllers;
+  private final ControllerStatus[] lastResortControllers;
+  private final OwnerIndex.@Nullable Share[] shareById = new OwnerIndex.Share[Member.MAX_ID + 1];
+  private final Map<MoveReason, Integer> countsByReason = new EnumMap<>(MoveReason.class);
   private final int[] switchCounts = new int[Member.MAX_ID + 1];
   private final Map<Integer, Assignment.Builder> assignments = new TreeMap<>();
   private final Map<Integer, Long> epochLowerBounds = new TreeMap<>();
@@ -40,6 +45,7 @@ final class AssignmentRound {
   AssignmentRound(
       Inventory inventory,
       OwnerTable owners,
+      OwnerIndex ownerIndex,
       List<ControllerStatus> statuses,
       OwnerBackoffs backoffs,
       long nowNanos) {
@@ -50,13 +56,38 @@ final class AssignmentRound {
     statuses.forEach(status -> statusById[status.member().id()] = status);
     eligibleControllers =
         statuses.stream().filter(ControllerStatus::isEligible).toArray(ControllerStatus[]::new);
-    drainedControllers =
-        statuses.stream()
-            .filter(status -> status.state() == ControllerStatus.State.DRAINING)
-            .toArray(ControllerStatus[]::new);
-    for (int switchIndex = 0; switchIndex < inventory.getSwitchCount(); switchIndex++) {
-      addToOwnerCount(switchIndex, 1);
+    lastResortControllers =
+        statuses.stream().filter(ControllerStatus::isLastResort).toArray(ControllerStatus[]::new);
+    ownerIndex.applyChanges(inventory);
+    for (ControllerStatus status : statuses) {
+      OwnerIndex.Share share = ownerIndex.collectShare(status);
+      shareById[status.member().id()] = share;
+      switchCounts[status.member().id()] = share.switches.cardinality();
     }
+  }
+
+  /** Returns a copy of the switches that {@code controller} has, and this round has not moved. */
+  BitSet copySwitches(ControllerStatus controller) {
+    return (BitSet) getShare(controller).switches.clone();
+  }
+
+  /** Returns whether {@code controller} has yet to reconcile switches of an earlier round. */
+  boolean isInTakeover(ControllerStatus controller) {
+    return controller.load().getTakeoverIndex() < getShare(controller).assignedIndex;
+  }
+
+  private OwnerIndex.Share getShare(ControllerStatus controller) {
+    return requireNonNull(shareById[controller.member().id()]);
+  }
+
+  /** Describes the reasons of the changes, and the largest resulting number of switches. */
+  String describeChanges() {
+    int busiestId = 0;
+    for (int id = 0; id < switchCounts.length; id++) {
+      busiestId = switchCounts[id] > switchCounts[busiestId] ? id : busiestId;
+    }
+    return "%s; %s then has the most, %d"
+        .formatted(countsByReason, Member.formatId(busiestId), switchCounts[busiestId]);
   }
 
   int getChangeCount() {
@@ -73,16 +104,11 @@ final class AssignmentRound {
 
   /**
    * Returns null if the switch has had no owner since it replaced another one or was added, or its
-   * owner failed, restarted or was removed.
+   * owner failed, restarted or was removed, or this round has moved it.
    */
   @Nullable ControllerStatus findRunningOwner(int switchIndex) {
-    Owner owner = owners.getOwner(switchIndex);
-    ControllerStatus status = statusById[owner.controllerId()];
-    return status != null
-            && status.isRunning(owner)
-            && owner.epoch() > owners.findReplacedOwner(inventory, switchIndex).epoch()
-        ? status
-        : null;
+    ControllerStatus status = statusById[owners.getOwner(switchIndex).controllerId()];
+    return status != null && getShare(status).switches.get(switchIndex) ? status : null;
   }
 
   boolean hasFailedOwner(int switchIndex) {
@@ -103,10 +129,12 @@ final class AssignmentRound {
     return findBestAmong(eligibleControllers, switchIndex, requireConnection);
   }
 
-  /** Like {@link #findBestController}, with a drained controller as the last resort. */
+  /** Like {@link #findBestController}, with a drained or degraded controller as the last resort. */
   @Nullable ControllerStatus findAnyController(int switchIndex, boolean requireConnection) {
     ControllerStatus best = findBestController(switchIndex, requireConnection);
-    return best != null ? best : findBestAmong(drainedControllers, switchIndex, requireConnection);
+    return best != null
+        ? best
+        : findBestAmong(lastResortControllers, switchIndex, requireConnection);
   }
 
   private @Nullable ControllerStatus findBestAmong(
@@ -128,12 +156,17 @@ final class AssignmentRound {
     return best;
   }
 
-  void assignSwitch(int switchIndex, ControllerStatus controller) {
+  void assignSwitch(int switchIndex, ControllerStatus controller, MoveReason reason) {
+    countsByReason.merge(reason, 1, Integer::sum);
     long replacedEpoch = owners.findReplacedOwner(inventory, switchIndex).epoch();
     if (replacedEpoch > 0 && replacedEpoch >= owners.getOwner(switchIndex).epoch()) {
       epochLowerBounds.put(switchIndex, replacedEpoch + REPLACEMENT_EPOCH_MARGIN);
     }
-    addToOwnerCount(switchIndex, -1);
+    ControllerStatus owner = findRunningOwner(switchIndex);
+    if (owner != null) {
+      switchCounts[owner.member().id()]--;
+      getShare(owner).switches.clear(switchIndex);
+    }
     switchCounts[controller.member().id()]++;
     keys.add(OwnershipStateMachine.getKey(switchIndex));
     assignments
@@ -157,12 +190,5 @@ final class AssignmentRound {
             .putAllEpochLowerBounds(epochLowerBounds);
     assignments.values().forEach(command::addAssignments);
     return command.build().toByteString();
-  }
-
-  private void addToOwnerCount(int switchIndex, int increment) {
-    ControllerStatus owner = findRunningOwner(switchIndex);
-    if (owner != null) {
-      switchCounts[owner.member().id()] += increment;
-    }
   }
 }

@@ -39,8 +39,12 @@ final class BulkConnectionDetector {
             && (active || awaitedSwitches.cardinality() >= thresholdCount);
   }
 
-  void setAwaited(int switchIndex, boolean awaited) {
-    awaitedSwitches.set(switchIndex, awaited);
+  void addAwaited(int switchIndex) {
+    awaitedSwitches.set(switchIndex);
+  }
+
+  void retainAwaited(BitSet switches) {
+    awaitedSwitches.and(switches);
   }
 
   /** Returns whether more connections of the switch are likely to follow. */

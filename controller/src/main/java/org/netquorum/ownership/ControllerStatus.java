@@ -2,14 +2,23 @@ package org.netquorum.ownership;
 
 import java.util.BitSet;
 import org.netquorum.model.Member;
-import org.netquorum.model.Owner;
+import org.netquorum.ownership.wire.ControllerLoad;
 
 /**
  * The leader's assessment of one member.
  *
  * @param incarnation unknown if {@code state} is {@code SILENT} or {@code FAILED}
  */
-record ControllerStatus(Member member, State state, long incarnation, BitSet connectedSwitches) {
+record ControllerStatus(
+    Member member, State state, long incarnation, BitSet connectedSwitches, ControllerLoad load) {
+  /** The load of a controller that reports none. It delays no change of owner. */
+  static final ControllerLoad UNKNOWN_LOAD =
+      ControllerLoad.newBuilder().setTakeoverIndex(Long.MAX_VALUE).build();
+
+  ControllerStatus(Member member, State state, long incarnation, BitSet connectedSwitches) {
+    this(member, state, incarnation, connectedSwitches, UNKNOWN_LOAD);
+  }
+
   enum State {
     /** Loses its switches. */
     FAILED,
@@ -20,11 +29,16 @@ record ControllerStatus(Member member, State state, long incarnation, BitSet con
      * no others.
      */
     UNREADY,
-    /**
-     * Is drained or degraded, hands over its switches, and takes only those that no other member
-     * can serve.
-     */
+    /** Has long been behind the log. Hands over its switches gradually, and gets no others. */
+    LAGGING,
+    /** Is drained, and hands over its switches at once. */
     DRAINING,
+    /** Is degraded and still slow. Hands over its switches gradually. */
+    SLOW,
+    /**
+     * Is degraded, but the delay was brief, has ended or comes from a takeover. Keeps its switches.
+     */
+    DEGRADED,
     /** Takes the switches that need an owner. */
     READY,
     /** Has been ready long enough to also take switches from working owners. */
@@ -35,8 +49,13 @@ record ControllerStatus(Member member, State state, long incarnation, BitSet con
     return state == State.READY || state == State.STABLE;
   }
 
-  /** Returns whether the process that {@code owner} names may still be running. */
-  boolean isRunning(Owner owner) {
-    return state == State.SILENT || (state != State.FAILED && incarnation == owner.incarnation());
+  /** Returns whether it takes only the switches that no eligible member can serve. */
+  boolean isLastResort() {
+    return state == State.DRAINING || state == State.SLOW || state == State.DEGRADED;
+  }
+
+  /** Returns whether the member's process with {@code ownerIncarnation} may still be running. */
+  boolean isRunning(long ownerIncarnation) {
+    return state == State.SILENT || (state != State.FAILED && incarnation == ownerIncarnation);
   }
 }

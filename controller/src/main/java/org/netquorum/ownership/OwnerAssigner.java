@@ -1,7 +1,11 @@
 package org.netquorum.ownership;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.netquorum.consensus.ReplicatedLog;
+import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.StateClass;
@@ -35,6 +39,13 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
   /** The id of the outstanding command, or 0. */
   private long awaitedProposalId;
 
+  private ByteString awaitedCommand = ByteString.EMPTY;
+
+  /** The position of the outstanding command in the log, or 0 until it is appended. */
+  private long awaitedIndex;
+
+  private Map<String, ControllerStatus.State> loggedStates = Map.of();
+
   OwnerAssigner(
       Scheduler scheduler,
       ReplicatedLog log,
@@ -43,7 +54,7 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
       PeerHealth health) {
     this.log = log;
     this.reservations = reservations;
-    reports = new ReportTable(health);
+    reports = new ReportTable(log.getLocalId(), health);
     tracker = new ProposalTracker(scheduler);
     planner =
         new AssignmentPlanner(owners, index -> reservations.getIndex().countFromSwitch(index));
@@ -58,12 +69,21 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
   /** The outstanding command, if any, was applied or can no longer be expected. */
   void clearProposal() {
     awaitedProposalId = 0;
+    awaitedCommand = ByteString.EMPTY;
+    awaitedIndex = 0;
     plannedStatuses = List.of();
+  }
+
+  /** Once the command is in the log, only a change of leader loses it, however slow its commit. */
+  void onAppended(long index, ByteString command) {
+    if (awaitedProposalId != 0 && command.equals(awaitedCommand)) {
+      awaitedIndex = index;
+    }
   }
 
   @Override
   public boolean isAwaited(long proposalId) {
-    return proposalId == awaitedProposalId;
+    return proposalId == awaitedProposalId && awaitedIndex == 0;
   }
 
   @Override
@@ -83,6 +103,10 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
   private void proposeChanges(long nowNanos) {
     List<ControllerStatus> statuses =
         reports.assessMembers(log.getMembers(), log.getVoters(), nowNanos);
+    logStates(statuses);
+    if (awaitedIndex != 0 && log.getAppliedIndex() >= awaitedIndex) {
+      clearProposal();
+    }
     if (awaitedProposalId != 0
         || (statuses.equals(plannedStatuses)
             && !planner.isDue(reservations.getInventory(), nowNanos))) {
@@ -90,12 +114,33 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
     }
     AssignmentRound round = planner.planRound(reservations.getInventory(), statuses, nowNanos);
     plannedStatuses = round.getChangeCount() == 0 ? statuses : List.of();
-    if (round.getChangeCount() > 0
-        && log.propose(
-                StateClass.OWNERSHIP, round.getKeys(), round.encodeCommand(log.getAppliedIndex()))
-            == ReplicatedLog.Admission.ACCEPTED) {
+    if (round.getChangeCount() == 0) {
+      return;
+    }
+    ByteString command = round.encodeCommand(log.getAppliedIndex());
+    if (log.propose(StateClass.OWNERSHIP, round.getKeys(), command)
+        == ReplicatedLog.Admission.ACCEPTED) {
+      awaitedCommand = command;
       awaitedProposalId = tracker.trackProposal(WorkClass.OWNERSHIP, this);
-      LOGGER.info("Proposed new owners for {} switches", round.getChangeCount());
+      LOGGER.info(
+          "Proposed new owners for {} switches: {}",
+          round.getChangeCount(),
+          round.describeChanges());
+    }
+  }
+
+  private void logStates(List<ControllerStatus> statuses) {
+    Map<String, ControllerStatus.State> states = new TreeMap<>();
+    for (ControllerStatus status : statuses) {
+      switch (status.state()) {
+        case FAILED, LAGGING, DRAINING, SLOW ->
+            states.put(Member.formatId(status.member().id()), status.state());
+        default -> {}
+      }
+    }
+    if (!states.equals(loggedStates)) {
+      loggedStates = states;
+      LOGGER.info("Controllers that lose their switches: {}", states);
     }
   }
 }

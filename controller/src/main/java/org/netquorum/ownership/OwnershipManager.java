@@ -3,6 +3,7 @@ package org.netquorum.ownership;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
@@ -37,6 +38,7 @@ public final class OwnershipManager implements ConnectionListener {
   private final PeerHealth health;
   private final BooleanSupplier isDrained;
   private final OwnerAssigner assigner;
+  private final LoadMonitor loadMonitor;
   private final BitSet connectedSwitches = new BitSet();
   private @Nullable ByteString encodedConnections;
   private ControllerReport sentReport = ControllerReport.getDefaultInstance();
@@ -59,18 +61,38 @@ public final class OwnershipManager implements ConnectionListener {
     this.health = health;
     this.isDrained = isDrained;
     assigner = new OwnerAssigner(scheduler, log, owners, reservations, health);
+    loadMonitor = new LoadMonitor(log, owners);
   }
 
-  /** Callable from any thread. */
-  public void start() {
+  /**
+   * Callable from any thread.
+   *
+   * @param reconciledCount supplies the number of owned switches that are reconciled
+   * @param isFeedLate tells whether this controller's own feed has just been late
+   */
+  public void start(IntSupplier reconciledCount, BooleanSupplier isFeedLate) {
     scheduler.execute(() -> {
+      loadMonitor.setSources(reconciledCount, isFeedLate);
       channel.setReceiver(
           (senderId, message) -> receiveReport(senderId, ControllerReport.parseFrom(message)));
-      owners.addListener(_ -> assigner.clearProposal());
+      owners.addListener(changed -> {
+        assigner.clearProposal();
+        loadMonitor.onOwnersChanged(changed, scheduler.getNanos());
+      });
       log.addListener(
           new ReplicatedLog.Listener() {
             @Override
+            public void onAppended(
+                long index, long term, StateClass stateClass, ByteString command) {
+              loadMonitor.onAppended(index, scheduler.getNanos());
+              if (stateClass == StateClass.OWNERSHIP) {
+                assigner.onAppended(index, command);
+              }
+            }
+
+            @Override
             public void onLeaderChanged() {
+              loadMonitor.onLeaderChanged();
               assigner.clearProposal();
               nextReportNanos = 0;
               scheduler.execute(OwnershipManager.this::sendReport);
@@ -78,6 +100,16 @@ public final class OwnershipManager implements ConnectionListener {
           });
       scheduler.repeat(TICK_NANOS, this::onTick);
     });
+  }
+
+  /** Returns whether a takeover explains this controller's delays. Callable from any thread. */
+  public boolean isInLargeTakeover() {
+    return loadMonitor.getLoad().getInLargeTakeover();
+  }
+
+  /** Returns whether this controller is late because it has too many switches. Any thread. */
+  public boolean isOverloaded() {
+    return loadMonitor.getLoad().getOverloaded();
   }
 
   /** Counts the switches of every incarnation of this controller. */
@@ -133,7 +165,12 @@ public final class OwnershipManager implements ConnectionListener {
   }
 
   private void onTick() {
-
+    long liveCount =
+        log.getMembers().stream().filter(member -> health.isAlive(member.id())).count();
+    loadMonitor.updateLoad(
+        connectedSwitches,
+        (int) (reservations.getInventory().getSwitchCount() / Math.max(1, liveCount)),
+        scheduler.getNanos());
     sendReport();
     assigner.onTick(scheduler.getNanos());
   }
@@ -174,6 +211,7 @@ public final class OwnershipManager implements ConnectionListener {
             .setIncarnation(log.getIncarnation())
             .setReady(log.isReady())
             .setDraining(isDrained.getAsBoolean())
+            .setLoad(loadMonitor.getLoad())
             .setConnectedSwitches(encodedConnections);
     for (Member member : log.getMembers()) {
       if (!health.isAlive(member.id())) {

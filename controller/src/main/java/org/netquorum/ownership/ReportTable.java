@@ -21,14 +21,26 @@ final class ReportTable {
 
   private static final long STABLE_AFTER_NANOS = 3_000_000_000L;
 
+  /**
+   * Switches cost far more to move than the other roles, so a delay must last this much longer. A
+   * new leader starts this time anew, so its predecessor is judged without the role's load.
+   */
+  private static final long SLOW_TIMEOUT_NANOS = 700_000_000;
+
+  /** A slow leader first hands over the leadership. */
+  private static final long SLOW_LEADER_TIMEOUT_NANOS = 2_000_000_000;
+
   private record Entry(ControllerReport report, BitSet connectedSwitches, long receivedNanos) {}
 
   private final PeerHealth health;
   private final Map<Integer, Entry> entries = new HashMap<>();
   private final Map<Integer, Long> lastReadyNanos = new HashMap<>();
   private final Map<Integer, Long> eligibleSinceNanos = new HashMap<>();
+  private final Map<Integer, Long> slowSinceNanos = new HashMap<>();
+  private final int localId;
 
-  ReportTable(PeerHealth health) {
+  ReportTable(int localId, PeerHealth health) {
+    this.localId = localId;
     this.health = health;
   }
 
@@ -36,6 +48,7 @@ final class ReportTable {
   void resetTimers() {
     lastReadyNanos.clear();
     eligibleSinceNanos.clear();
+    slowSinceNanos.clear();
   }
 
   /** Returns whether the sender suspects more peers than in its previous report. */
@@ -65,7 +78,13 @@ final class ReportTable {
           entry == null
               ? new ControllerStatus(member, state, 0, new BitSet(0))
               : new ControllerStatus(
-                  member, state, entry.report().getIncarnation(), entry.connectedSwitches());
+                  member,
+                  state,
+                  entry.report().getIncarnation(),
+                  entry.connectedSwitches(),
+                  entry.report().hasLoad()
+                      ? entry.report().getLoad()
+                      : ControllerStatus.UNKNOWN_LOAD);
       if (!status.isEligible()) {
         eligibleSinceNanos.remove(member.id());
       }
@@ -75,17 +94,30 @@ final class ReportTable {
   }
 
   private State assessMember(int id, @Nullable Entry entry, List<Member> voters, long nowNanos) {
+    if (!health.isSlow(id) || (entry != null && entry.report().getLoad().getInLargeTakeover())) {
+      slowSinceNanos.remove(id);
+    } else {
+      slowSinceNanos.putIfAbsent(id, nowNanos);
+    }
+    boolean isSlow =
+        nowNanos - slowSinceNanos.getOrDefault(id, nowNanos)
+            >= (id == localId ? SLOW_LEADER_TIMEOUT_NANOS : SLOW_TIMEOUT_NANOS);
     if (nowNanos - lastReadyNanos.computeIfAbsent(id, _ -> nowNanos) > UNREADY_TIMEOUT_NANOS) {
-      return State.FAILED;
+      return entry != null && health.isAlive(id) && entry.report().getLoad().getLagging()
+          ? State.LAGGING
+          : State.FAILED;
     }
     if (!health.isAlive(id)) {
       return isSuspectedByMajority(id, voters) ? State.FAILED : State.SILENT;
     }
-    if (health.isDegraded(id)) {
-      return entry == null ? State.FAILED : State.DRAINING;
-    }
     if (entry == null) {
-      return State.SILENT;
+      return isSlow ? State.FAILED : State.SILENT;
+    }
+    if (health.isDegraded(id)) {
+      if (entry.report().getDraining()) {
+        return State.DRAINING;
+      }
+      return isSlow ? State.SLOW : State.DEGRADED;
     }
     if (!entry.report().getReady()) {
       return State.UNREADY;

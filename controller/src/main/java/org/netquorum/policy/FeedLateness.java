@@ -22,26 +22,44 @@ final class FeedLateness {
   private BitSet lateSamples = new BitSet();
 
   private long lastExcessNanos;
+  private boolean isPersistent;
+  private int samplesSinceTakeover = WINDOW_SAMPLE_COUNT;
 
-  void addSample(long ageNanos) {
+  /** A window that overlaps a takeover shows no persistent excess. */
+  void addSample(long ageNanos, boolean isInTakeover) {
+    samplesSinceTakeover =
+        isInTakeover ? 0 : Math.min(samplesSinceTakeover + 1, WINDOW_SAMPLE_COUNT);
     lateSamples = lateSamples.get(1, WINDOW_SAMPLE_COUNT);
     if (ageNanos > LATE_AGE_NANOS) {
       lateSamples.set(WINDOW_SAMPLE_COUNT - 1);
       lastExcessNanos = ageNanos - LATE_AGE_NANOS;
     }
+    isPersistent =
+        samplesSinceTakeover == WINDOW_SAMPLE_COUNT
+            && (isPersistent
+                ? lateSamples.length() > WINDOW_SAMPLE_COUNT - SAMPLES_PER_INTERVAL
+                : IntStream.range(0, INTERVAL_COUNT).allMatch(this::isIntervalLate));
   }
 
   int getLateSampleCount() {
     return lateSamples.cardinality();
   }
 
-  /** Returns the excess of the last late sample if every interval was late, and otherwise 0. */
+  boolean isLastIntervalLate() {
+    return isIntervalLate(INTERVAL_COUNT - 1);
+  }
+
+  /**
+   * Returns the excess of the last late sample from the time when every interval was late until one
+   * has no late sample, and otherwise 0.
+   */
   long getPersistentExcessNanos() {
-    boolean isPersistent =
-        IntStream.range(0, INTERVAL_COUNT)
-            .map(interval -> interval * SAMPLES_PER_INTERVAL)
-            .map(start -> lateSamples.get(start, start + SAMPLES_PER_INTERVAL).cardinality())
-            .allMatch(lateCount -> lateCount >= MIN_LATE_SAMPLES_PER_INTERVAL);
     return isPersistent ? lastExcessNanos : 0;
+  }
+
+  private boolean isIntervalLate(int interval) {
+    int start = interval * SAMPLES_PER_INTERVAL;
+    return lateSamples.get(start, start + SAMPLES_PER_INTERVAL).cardinality()
+        >= MIN_LATE_SAMPLES_PER_INTERVAL;
   }
 }

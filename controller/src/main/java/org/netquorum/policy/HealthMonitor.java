@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -53,6 +54,9 @@ public final class HealthMonitor implements PeerHealth {
 
   private static final long MAX_HOLD_NANOS = 32 * MIN_HOLD_NANOS;
 
+  /** The time without verdicts after there were too many, so that they do not oscillate. */
+  private static final long SUSPENSION_NANOS = 5_000 * MILLISECOND_NANOS;
+
   private static final class Peer {
     final PeerDelay delay = new PeerDelay();
     HealthProbe lastProbe = HealthProbe.getDefaultInstance();
@@ -66,12 +70,23 @@ public final class HealthMonitor implements PeerHealth {
     int slowTickCount;
   }
 
+  /** Why a controller is degraded. Its own log says whether an announcement is for its feed. */
+  private enum Signal {
+    ROUND_TRIPS,
+    ANNOUNCEMENT,
+    RECOVERING
+  }
+
   private final int localId;
   private final PeerHealth detector;
   private final Scheduler scheduler;
   private final Map<Integer, Peer> peersById = new TreeMap<>();
+  private final LeaderDelay leaderDelay = new LeaderDelay();
   private final FeedLateness feedLateness = new FeedLateness();
   private volatile Map<Integer, Integer> degradedMillisById = Map.of();
+  private volatile Set<Integer> slowIds = Set.of();
+  private volatile boolean isFeedLate;
+  private long suspensionEndNanos = Long.MIN_VALUE;
   private long tickCount;
   private Map<Integer, Integer> slowMillisById = Map.of();
   private long lastSlowNanos;
@@ -79,6 +94,8 @@ public final class HealthMonitor implements PeerHealth {
 
   /** The excess delay that this controller announces, or 0. */
   private int announcedMillis;
+
+  private boolean isRecovering;
 
   public HealthMonitor(int localId, PeerHealth detector, Scheduler consensusThread) {
     this.localId = localId;
@@ -91,19 +108,25 @@ public final class HealthMonitor implements PeerHealth {
    *
    * @param hasCaughtUp false while this controller has no roles to lose
    * @param feedAgeNanos supplies the age of this controller's own feed
+   * @param isInTakeover true while a takeover explains a late feed
    */
   public void start(
       PeerChannel channel,
       Supplier<List<Integer>> voterIds,
+      IntSupplier leaderId,
       BooleanSupplier hasCaughtUp,
-      LongSupplier feedAgeNanos) {
+      LongSupplier feedAgeNanos,
+      BooleanSupplier isInTakeover) {
     scheduler.execute(() -> {
       channel.setReceiver(this::receiveProbe);
       scheduler.repeat(
           TICK_NANOS,
           () -> {
-            feedLateness.addSample(hasCaughtUp.getAsBoolean() ? feedAgeNanos.getAsLong() : 0);
-            runTick(channel, voterIds.get(), hasCaughtUp.getAsBoolean());
+            feedLateness.addSample(
+                hasCaughtUp.getAsBoolean() ? feedAgeNanos.getAsLong() : 0,
+                isInTakeover.getAsBoolean());
+            isFeedLate = feedLateness.isLastIntervalLate();
+            runTick(channel, voterIds.get(), leaderId.getAsInt(), hasCaughtUp.getAsBoolean());
           });
     });
   }
@@ -121,6 +144,16 @@ public final class HealthMonitor implements PeerHealth {
   @Override
   public boolean isDegraded(int controllerId) {
     return degradedMillisById.containsKey(controllerId);
+  }
+
+  @Override
+  public boolean isSlow(int controllerId) {
+    return slowIds.contains(controllerId);
+  }
+
+  /** Returns whether this controller's feed was late in the last second. Any thread. */
+  public boolean isFeedLate() {
+    return isFeedLate;
   }
 
   /** Returns an empty string unless the controller is degraded. Callable from any thread. */
@@ -148,17 +181,20 @@ public final class HealthMonitor implements PeerHealth {
     }
   }
 
-  private void runTick(PeerChannel channel, List<Integer> voterIds, boolean hasCaughtUp) {
+  private void runTick(
+      PeerChannel channel, List<Integer> voterIds, int leaderId, boolean hasCaughtUp) {
     long nowNanos = scheduler.getNanos();
     List<Integer> liveIds = voterIds.stream().filter(detector::isAlive).sorted().toList();
     List<Integer> neighborIds = hasCaughtUp ? selectNeighbors(localId, liveIds) : List.of();
     Set<Integer> previousIds = listReportedIds();
+    boolean wasRecovering = isRecovering;
     assessNeighbors(neighborIds, nowNanos);
     int reportedMillis = hasCaughtUp ? findReportedMillis(localId, liveIds, nowNanos) : 0;
-    assessSelf(Math.max(reportedMillis, findFeedExcessMillis(neighborIds, nowNanos)), nowNanos);
-    publishDegradedIds(liveIds, voterIds.size(), nowNanos);
+    assessSelf(reportedMillis, findFeedExcessMillis(neighborIds, nowNanos), nowNanos);
+    publishDegradedIds(liveIds, voterIds.size(), leaderId, nowNanos);
     boolean announces =
         !listReportedIds().equals(previousIds)
+            || isRecovering != wasRecovering
             || (!previousIds.isEmpty() && ++tickCount % ANNOUNCEMENT_TICKS == 0);
     for (int id : voterIds) {
       if (id != localId && (announces || neighborIds.contains(id) || getPeer(id).isEchoRequested)) {
@@ -255,44 +291,79 @@ public final class HealthMonitor implements PeerHealth {
     return Math.clamp(Math.ceilDiv(excessNanos, MILLISECOND_NANOS), 0, Integer.MAX_VALUE);
   }
 
-  private void assessSelf(int reportedMillis, long nowNanos) {
-    if (reportedMillis > 0) {
+  private void assessSelf(int roundTripMillis, int feedMillis, long nowNanos) {
+    int excessMillis = Math.max(roundTripMillis, feedMillis);
+    if (excessMillis > 0) {
       if (announcedMillis == 0) {
         boolean isRecurrence = holdNanos > 0 && nowNanos - lastSlowNanos < 2 * MAX_HOLD_NANOS;
         holdNanos = isRecurrence ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
+        LOG.warn(
+            "This controller is slow: {} ms of extra delay to its peers, and {} ms in its feed",
+            roundTripMillis,
+            feedMillis);
       }
       lastSlowNanos = nowNanos;
-      announcedMillis = reportedMillis;
+      announcedMillis = excessMillis;
     } else if (nowNanos - lastSlowNanos >= holdNanos) {
       announcedMillis = 0;
     }
+    isRecovering = announcedMillis > 0 && excessMillis == 0;
   }
 
-  private void publishDegradedIds(List<Integer> liveIds, int voterCount, long nowNanos) {
+  private void publishDegradedIds(
+      List<Integer> liveIds, int voterCount, int leaderId, long nowNanos) {
     Map<Integer, Integer> millisById = new TreeMap<>();
+    Map<Integer, Signal> signalsById = new TreeMap<>();
     boolean hasReports =
         liveIds.stream()
             .anyMatch(id -> findRecentProbe(id, nowNanos).getExcessMillisByIdCount() > 0);
     for (int id : liveIds) {
-      int millis =
-          id == localId ? announcedMillis : findRecentProbe(id, nowNanos).getSenderExcessMillis();
+      HealthProbe probe = findRecentProbe(id, nowNanos);
+      int ownMillis = id == localId ? announcedMillis : probe.getSenderExcessMillis();
       // A controller may be too slow to announce anything.
-      if (millis == 0 && hasReports) {
-        millis = findReportedMillis(id, liveIds, nowNanos);
-      }
-      if (millis > 0) {
-        millisById.put(id, millis);
+      int reportedMillis = hasReports ? findReportedMillis(id, liveIds, nowNanos) : 0;
+      if (ownMillis > 0 || reportedMillis > 0) {
+        millisById.put(id, ownMillis > 0 ? ownMillis : reportedMillis);
+        boolean recovers = id == localId ? isRecovering : probe.getSenderRecovering();
+        signalsById.put(
+            id,
+            reportedMillis > 0
+                ? Signal.ROUND_TRIPS
+                : recovers ? Signal.RECOVERING : Signal.ANNOUNCEMENT);
       }
     }
-    if (millisById.size() > voterCount / 3
-        || liveIds.size() - millisById.size() < QuorumRules.getMajority(voterCount)) {
+    if (signalsById.get(leaderId) == Signal.ROUND_TRIPS) {
+      leaderDelay.addSample(
+          leaderId, millisById.getOrDefault(leaderId, 0), selectSlowIds(signalsById), nowNanos);
+    }
+    if (leaderDelay.isCausedByRole(leaderId, nowNanos)) {
+      millisById.remove(leaderId);
+      signalsById.remove(leaderId);
+    }
+    if (!millisById.isEmpty()
+        && (millisById.size() > voterCount / 3
+            || liveIds.size() - millisById.size() < QuorumRules.getMajority(voterCount))) {
+      suspensionEndNanos = nowNanos + SUSPENSION_NANOS;
+    }
+    if (nowNanos < suspensionEndNanos) {
       millisById.clear();
+      signalsById.clear();
     }
     if (!millisById.keySet().equals(degradedMillisById.keySet())) {
       LOG.warn(
-          "Degraded controllers: {}", millisById.keySet().stream().map(Member::formatId).toList());
+          "Degraded controllers: {}",
+          signalsById.entrySet().stream()
+              .map(entry -> Member.formatId(entry.getKey()) + " " + entry.getValue())
+              .toList());
     }
     degradedMillisById = millisById;
+    slowIds = selectSlowIds(signalsById);
+  }
+
+  private static Set<Integer> selectSlowIds(Map<Integer, Signal> signalsById) {
+    Set<Integer> ids = new HashSet<>(signalsById.keySet());
+    ids.removeIf(id -> signalsById.get(id) == Signal.RECOVERING);
+    return ids;
   }
 
   private void sendProbe(PeerChannel channel, int id, boolean requestsEcho) {
@@ -304,7 +375,8 @@ public final class HealthMonitor implements PeerHealth {
             .setRequestsEcho(requestsEcho)
             .setLateFeedSampleCount(feedLateness.getLateSampleCount())
             .putAllExcessMillisById(slowMillisById)
-            .setSenderExcessMillis(announcedMillis);
+            .setSenderExcessMillis(announcedMillis)
+            .setSenderRecovering(isRecovering);
     // The clocks' rates differ, so a long delay of the echo would falsify the shortest round trip.
     // The receiver subtracts the delay, which must therefore be a lower bound.
     long echoDelayNanos = scheduler.getMonotonicNanos() - peer.unechoedReceivedMonotonicNanos;

@@ -352,7 +352,8 @@ public final class PolicyRunner {
     rankCandidates(input).stream()
         .filter(id -> id != config.id())
         .findFirst()
-        .ifPresent(id -> transferLeadership(id, "this controller is draining"));
+        .ifPresent(
+            id -> transferLeadership(id, "this controller is drained, degraded or overloaded"));
   }
 
   private void transferLeadership(int targetId, String reason) {

@@ -10,6 +10,11 @@ public interface PeerHealth {
     return false;
   }
 
+  /** Returns whether the controller is degraded, and its delay has not ended. */
+  default boolean isSlow(int controllerId) {
+    return isDegraded(controllerId);
+  }
+
   /** Returns the smoothed round-trip time; 0 for the local controller. */
   long getRoundTripNanos(int controllerId);
 }

@@ -281,7 +281,7 @@ public final class ControllerAssembly {
             network.openChannel(stateThread, POLICY_TOPIC),
             health,
             view,
-            () -> log.isDrained() || health.isDegraded(config.id()),
+            () -> log.isDrained() || health.isDegraded(config.id()) || ownership.isOverloaded(),
             environment.getWallClock());
     tokens =
         TokenModule.start(
@@ -343,7 +343,7 @@ public final class ControllerAssembly {
     log.start(migratingState, ownershipState);
     view.setProbeExtensionMillis(Integer.getInteger("netquorum.probeExtensionMillis", 0));
     view.start();
-    ownership.start();
+    ownership.start(southbound::getReconciledSwitchCount, health::isFeedLate);
     southbound.start();
     new IsolationDetector(
             config.id(),
@@ -357,8 +357,10 @@ public final class ControllerAssembly {
     health.start(
         network.openChannel(consensusThread, HEALTH_TOPIC),
         log::getVoterIds,
+        log::getLeaderId,
         readiness::hasCaughtUp,
-        view::getLocalFeedAgeNanos);
+        view::getLocalFeedAgeNanos,
+        ownership::isInLargeTakeover);
     stateThread.repeat(FAULT_LOG_PERIOD_NANOS, this::logNetworkFaults);
   }
 

@@ -2,6 +2,7 @@ package org.netquorum.ownership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -10,9 +11,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Member;
+import org.netquorum.ownership.wire.ControllerLoad;
 
 /** The plans for 30,000 switches and 48 controllers in 8 regions, with one round per second. */
 class AssignmentPlannerTest {
@@ -106,6 +109,106 @@ class AssignmentPlannerTest {
     assertBalancedRegionalAndStable();
   }
 
+  @Test
+  void rebalancingWaitsForTheTakeoverOfItsTarget() {
+    failAndReturnSecondRegion();
+    setLoad(1, ControllerLoad.newBuilder().setTakeoverIndex(roundCount));
+    applyRounds(60);
+    assertEquals(150, countSwitchesOfSecondRegion());
+    setLoad(1, ControllerLoad.newBuilder().setTakeoverIndex(roundCount));
+    applyRounds(5);
+    assertEquals(300, countSwitchesOfSecondRegion());
+  }
+
+  @Test
+  void rebalancingMovesOneBatchPerThirtySecondsWhileCommitsAreLate() {
+    failAndReturnSecondRegion();
+    setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder().setCommitsLate(true));
+    assertEquals(List.of(), applyRounds(30));
+    applyRounds(40);
+    assertEquals(300, countSwitchesOfSecondRegion());
+    setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder());
+    applyRounds(35);
+    assertBalancedRegionalAndStable();
+  }
+
+  @Test
+  void overloadedOwnerIsRelievedWhileCommitsAreLateUnlessTheTargetsFeedIsLate() {
+    failAndReturnSecondRegion();
+    setLoad(2, ControllerStatus.UNKNOWN_LOAD.toBuilder().setOverloaded(true));
+    setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder().setFeedLate(true));
+    assertEquals(List.of(), applyRounds(5));
+    setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder().setCommitsLate(true));
+    assertEquals(List.of(150, 150), applyRounds(2));
+  }
+
+  @Test
+  void slowOwnerIsDrainedInBatchesThatWaitForLateTargetsAndKeepsTheRestWhenItRecovers() {
+    applyRounds(10);
+    setLoad(0, ControllerStatus.UNKNOWN_LOAD.toBuilder().setFeedLate(true));
+    setState(0, ControllerStatus.State.SLOW);
+    assertEquals(List.of(), applyRounds(2));
+    assertEquals(List.of(208), applyRounds(2));
+    setState(0, ControllerStatus.State.DEGRADED);
+    assertEquals(List.of(), applyRounds(5));
+
+    setLoad(0, ControllerStatus.UNKNOWN_LOAD.toBuilder());
+    setState(0, ControllerStatus.State.LAGGING);
+    applyRounds(3);
+    for (int index = 0; index < SWITCH_COUNT; index++) {
+      assertNotEquals(1, owners.getOwner(index).controllerId());
+    }
+  }
+
+  @Test
+  void switchOfAConnectingNetworkWaitsForAControllerOfItsRegion() {
+    statuses.subList(0, REGION_SIZE).forEach(status -> status.connectedSwitches().clear());
+    statuses.getLast().connectedSwitches().clear(0, 400);
+    // One more connection in every 500 ms keeps the network connecting for 10 s.
+    long nowNanos = 0;
+    for (int step = 0; step < 20; step++) {
+      statuses.getLast().connectedSwitches().set(REGION_COUNT * step + REGION_COUNT - 1);
+      nowNanos += 500_000_000;
+      AssignmentRound round = planner.planRound(inventory, statuses, nowNanos);
+      owners.apply(++roundCount, round.encodeCommand(roundCount - 1));
+    }
+    assertEquals(1, owners.getOwner(1).epoch());
+    assertEquals(0, owners.getOwner(0).epoch());
+  }
+
+  private void failAndReturnSecondRegion() {
+    applyRounds(10);
+    setSecondRegion(ControllerStatus.State.FAILED);
+    applyRounds(20);
+    setSecondRegion(ControllerStatus.State.STABLE);
+  }
+
+  private long countSwitchesOfSecondRegion() {
+    return IntStream.range(0, SWITCH_COUNT)
+        .filter(index -> getOwnerStatus(index).member().region().equals("r1"))
+        .count();
+  }
+
+  private void setLoad(int region, ControllerLoad.Builder load) {
+    statuses
+        .subList(region * REGION_SIZE, (region + 1) * REGION_SIZE)
+        .replaceAll(status ->
+            new ControllerStatus(
+                status.member(),
+                status.state(),
+                status.incarnation(),
+                status.connectedSwitches(),
+                load.build()));
+  }
+
+  private void setState(int index, ControllerStatus.State state) {
+    ControllerStatus status = statuses.get(index);
+    statuses.set(
+        index,
+        new ControllerStatus(
+            status.member(), state, status.incarnation(), status.connectedSwitches()));
+  }
+
   private void connectSwitch(int switchIndex, int region, int position) {
     statuses
         .get(region % REGION_COUNT * REGION_SIZE + position % REGION_SIZE)
@@ -140,7 +243,7 @@ class AssignmentPlannerTest {
 
   private void assertOwnersAreRunningAndConnected() {
     for (int index = 0; index < SWITCH_COUNT; index++) {
-      assertTrue(getOwnerStatus(index).isRunning(owners.getOwner(index)));
+      assertTrue(getOwnerStatus(index).isRunning(owners.getOwner(index).incarnation()));
       assertTrue(getOwnerStatus(index).connectedSwitches().get(index));
     }
   }

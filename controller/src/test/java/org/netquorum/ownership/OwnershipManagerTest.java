@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,8 +22,11 @@ import org.netquorum.api.Reason;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.api.SetQuorumRequest;
 import org.netquorum.api.SwitchOwner;
+import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.StateClass;
+import org.netquorum.runtime.ControllerThread;
 import org.netquorum.server.ControllerAssembly;
 import org.netquorum.simulation.ClientCall;
 import org.netquorum.simulation.ControllerHost;
@@ -333,6 +337,50 @@ class OwnershipManagerTest {
     advanceMillis(3_000);
     assertOwnersAreRunningAndConnected();
     assertEquals(expectedCount, countChanges());
+  }
+
+  @Test
+  void commandIsProposedOnceHoweverSlowItsCommit() {
+    startCluster(SMALL_SWITCH_COUNT);
+    List<Long> commandIndexes = new ArrayList<>();
+    getLeader()
+        .getAssembly()
+        .getLog()
+        .addListener(
+            new ReplicatedLog.Listener() {
+              @Override
+              public void onAppended(
+                  long index, long term, StateClass stateClass, ByteString command) {
+                if (stateClass == StateClass.OWNERSHIP) {
+                  commandIndexes.add(index);
+                }
+              }
+            });
+    deployment.setDropFilter((_, _, topic, message) -> PeerMessages.carriesEntries(topic, message));
+    listFollowers().getFirst().killProcess();
+    advanceMillis(2_500);
+    deployment.setDropFilter(null);
+    advanceMillis(1_000);
+    assertOwnersAreRunningAndConnected();
+    assertEquals(1, commandIndexes.size());
+  }
+
+  @Test
+  void leaderThatIsLateWithTooManySwitchesHandsOverTheLeadership() {
+    startCluster(270);
+    ControllerHost leader = getLeader();
+    listSwitches().limit(150).forEach(index -> connectSwitch(index, List.of(leader.getId())));
+    advanceMillis(3_000);
+    assertEquals(leader, getLeader());
+    for (int period = 0; period < 4; period++) {
+      leader.getThread(ControllerThread.SWITCH).pause();
+      advanceMillis(450);
+      leader.getThread(ControllerThread.SWITCH).resume();
+      advanceMillis(50);
+    }
+    advanceMillis(500);
+    assertNotEquals(leader, getLeader());
+    assertTrue(leader.isReady());
   }
 
   @Test

@@ -24,8 +24,10 @@ class ReplacedSwitchTest {
   @Test
   void readOfAReplacementCoversTheAssignmentsOfTheReplacedSwitch() {
     Inventory inventory = createInventory(1, /* presentIndex= */ 1);
-    var round = new AssignmentRound(inventory, owners, List.of(controller), new OwnerBackoffs(), 0);
-    round.assignSwitch(0, controller);
+    var round =
+        new AssignmentRound(
+            inventory, owners, new OwnerIndex(owners), List.of(controller), new OwnerBackoffs(), 0);
+    round.assignSwitch(0, controller, MoveReason.UNOWNED);
     // A lagging replica applies that assignment only for a read that its keys affect.
     ReplicatedLog log =
         Reflection.newProxy(
@@ -78,11 +80,12 @@ class ReplacedSwitchTest {
           new AssignmentRound(
               createInventory(index, presentIndex),
               owners,
+              new OwnerIndex(owners),
               List.of(controller),
               new OwnerBackoffs(),
               0);
       if (round.findRunningOwner(presentIndex) == null) {
-        round.assignSwitch(presentIndex, controller);
+        round.assignSwitch(presentIndex, controller, MoveReason.UNOWNED);
       }
       owners.apply(index, round.encodeCommand(index - 1));
       assertTrue(owners.getOwner(presentIndex).epoch() > lastEpoch);

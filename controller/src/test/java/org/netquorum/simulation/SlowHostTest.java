@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.api.ClusterStatus;
 import org.netquorum.api.ControllerStatus;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.OwnerTable;
 import org.netquorum.runtime.ControllerThread;
 
 /** Nine controllers in three regions, of which some become slow. */
@@ -81,6 +82,58 @@ class SlowHostTest {
     assertEquals(List.of(slowId), listDegradedIds());
     assertEquals(
         0, deployment.readStatus(getLeaderId()).getControllers(slowId - 1).getOwnedSwitchCount());
+  }
+
+  @Test
+  void briefDelayMovesNoSwitch() {
+    int slowId = getLeaderId() % MEMBER_COUNT + 1;
+    List<Long> epochs = listEpochs();
+    deployment.getNetwork().setExtraDelayMillis(slowId, 150);
+    deployment.getEvents().runFor(900);
+    deployment.getNetwork().setExtraDelayMillis(slowId, 0);
+    deployment.getEvents().runFor(3_000);
+    assertEquals(List.of(slowId), listDegradedIds());
+    assertEquals(epochs, listEpochs());
+  }
+
+  @Test
+  void delayThatFollowsTheLeadershipMovesItOnceAndMovesNoSwitch() {
+    List<Long> epochs = listEpochs();
+    int leaderId = getLeaderId();
+    int changeCount = 0;
+    for (int step = 0; step < 300; step++) {
+      int currentId = deployment.findLeader().map(ControllerHost::getId).orElse(leaderId);
+      changeCount += currentId == leaderId ? 0 : 1;
+      deployment.getNetwork().setExtraDelayMillis(leaderId, 0);
+      deployment.getNetwork().setExtraDelayMillis(currentId, 60);
+      leaderId = currentId;
+      deployment.getEvents().runFor(50);
+    }
+    assertEquals(1, changeCount);
+    assertEquals(epochs, listEpochs());
+  }
+
+  @Test
+  void verdictsStaySuspendedWhileTheirNumberOscillatesAroundTheLimit() {
+    IntStream.rangeClosed(1, 3).forEach(id -> deployment.getHost(id).killProcess());
+    deployment.getEvents().runFor(3_000);
+    deployment.getNetwork().setExtraDelayMillis(9, 150);
+    deployment.runUntil(3_000, "c9 is degraded", () -> !deployment.getHost(9).isReady());
+    deployment.getHost(4).getProcess().pause();
+    deployment.runUntil(3_000, "the majority needs c9", deployment.getHost(9)::isReady);
+    deployment.getEvents().runFor(500);
+    deployment.getHost(4).getProcess().resume();
+    deployment.getEvents().runFor(3_000);
+    assertEquals(List.of(), listDegradedIds());
+    deployment.getEvents().runFor(4_000);
+    assertEquals(List.of(9), listDegradedIds());
+  }
+
+  private List<Long> listEpochs() {
+    OwnerTable owners = deployment.getHost(getLeaderId()).getAssembly().getOwners();
+    return IntStream.range(0, deployment.getDataPlane().getSwitches().size())
+        .mapToObj(index -> owners.getOwner(index).epoch())
+        .toList();
   }
 
   @Test

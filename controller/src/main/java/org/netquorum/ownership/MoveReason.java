@@ -1,0 +1,22 @@
+package org.netquorum.ownership;
+
+/** Why a switch changes owner, as the leader logs it. */
+enum MoveReason {
+  /** The switch is new. */
+  UNOWNED,
+  /** The owner failed, restarted or was removed. */
+  OWNER_FAILED,
+  /** The owner lost its connection. */
+  OWNER_DISCONNECTED,
+  /** No controller is connected, so the new owner only reports the switch as unreachable. */
+  INTERIM,
+  /** A controller has connected to a switch that had an interim owner. */
+  CONNECTED,
+  OWNER_DRAINED,
+  /** The owner is degraded, or lags the log. */
+  OWNER_SLOW,
+  OWNER_OVERLOADED,
+  /** The new owner is in the switch's region, and the previous one is not. */
+  REGION,
+  BALANCE
+}

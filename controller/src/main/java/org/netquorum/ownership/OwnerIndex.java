@@ -1,0 +1,80 @@
+package org.netquorum.ownership;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Owner;
+import org.netquorum.model.OwnerTable;
+
+/**
+ * The switches of each controller process, so that a planning round visits only those that may
+ * move. It omits a switch that has had no owner since it replaced another one.
+ */
+final class OwnerIndex {
+  /** The switches of one incarnation. */
+  static final class Share {
+    final BitSet switches = new BitSet();
+
+    /** The last log entry that added a switch. */
+    long assignedIndex;
+  }
+
+  private record Process(int controllerId, long incarnation) {}
+
+  private final OwnerTable owners;
+  private final Map<Process, Share> sharesByProcess = new HashMap<>();
+  private final BitSet changedSwitches = new BitSet();
+  private long indexedRevision = -1;
+
+  OwnerIndex(OwnerTable owners) {
+    this.owners = owners;
+    owners.addListener(changed -> {
+      for (int switchIndex : changed) {
+        changedSwitches.set(switchIndex);
+      }
+    });
+  }
+
+  /** Brings the index up to date with the owners and with {@code inventory}. */
+  void applyChanges(Inventory inventory) {
+    int switchCount = inventory.getSwitchCount();
+    // The epoch of a removed switch decides whether its replacement has an owner.
+    if (inventory.getRevision() != indexedRevision
+        || changedSwitches.stream()
+            .anyMatch(index -> index >= switchCount || inventory.isSwitchRemoved(index))) {
+      indexedRevision = inventory.getRevision();
+      sharesByProcess.clear();
+      changedSwitches.clear();
+      changedSwitches.set(0, switchCount);
+    }
+    sharesByProcess.values().forEach(share -> share.switches.andNot(changedSwitches));
+    sharesByProcess.values().removeIf(share -> share.switches.isEmpty());
+    changedSwitches.stream().forEach(switchIndex -> addSwitch(inventory, switchIndex));
+    changedSwitches.clear();
+  }
+
+  /** Returns a copy of the switches whose owner is a process of {@code status} that may run. */
+  Share collectShare(ControllerStatus status) {
+    var result = new Share();
+    sharesByProcess.forEach((process, share) -> {
+      if (process.controllerId() == status.member().id()
+          && status.isRunning(process.incarnation())) {
+        result.switches.or(share.switches);
+        result.assignedIndex = Math.max(result.assignedIndex, share.assignedIndex);
+      }
+    });
+    return result;
+  }
+
+  private void addSwitch(Inventory inventory, int switchIndex) {
+    Owner owner = owners.getOwner(switchIndex);
+    if (owner.epoch() > owners.findReplacedOwner(inventory, switchIndex).epoch()) {
+      Share share =
+          sharesByProcess.computeIfAbsent(
+              new Process(owner.controllerId(), owner.incarnation()), _ -> new Share());
+      share.switches.set(switchIndex);
+      share.assignedIndex = Math.max(share.assignedIndex, owner.index());
+    }
+  }
+}
