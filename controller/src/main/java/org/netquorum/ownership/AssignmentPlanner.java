@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.ownership.ControllerStatus.State;
 
@@ -24,6 +25,12 @@ final class AssignmentPlanner {
 
   private static final long INTERIM_OWNER_GRACE_NANOS = 3_000_000_000L;
 
+  // The leader's work limits the whole cluster. It gives up its switches if they are a real load,
+  // and add at most a quarter to the others of its region.
+  private static final int MIN_DEDICATED_REGION_SIZE = 5;
+  private static final int MIN_DEDICATED_SWITCH_COUNT = 200;
+
+  private final int leaderId;
   private final OwnerTable owners;
   private final OwnerIndex ownerIndex;
   private final Rebalancer rebalancer;
@@ -47,7 +54,8 @@ final class AssignmentPlanner {
   private long plannedRevision = -1;
 
   /** {@code ingressCounts} maps a switch to the number of reservations that start at it. */
-  AssignmentPlanner(OwnerTable owners, IntUnaryOperator ingressCounts) {
+  AssignmentPlanner(int leaderId, OwnerTable owners, IntUnaryOperator ingressCounts) {
+    this.leaderId = leaderId;
     this.owners = owners;
     ownerIndex = new OwnerIndex(owners);
     rebalancer = new Rebalancer(ingressCounts);
@@ -66,6 +74,9 @@ final class AssignmentPlanner {
   AssignmentRound planRound(Inventory inventory, List<ControllerStatus> statuses, long nowNanos) {
     backoffs.removeExpiredLosses(nowNanos);
     var round = new AssignmentRound(inventory, owners, ownerIndex, statuses, backoffs, nowNanos);
+    if (canDedicateLeader(statuses, inventory.getSwitchCount())) {
+      round.setDedicatedLeader(leaderId);
+    }
     bulkConnections.updateConnections(statuses, inventory.getSwitchCount(), nowNanos);
     replaceOwners(
         round,
@@ -76,6 +87,21 @@ final class AssignmentPlanner {
     nextBackoffEndNanos = backoffs.findNextEndNanos(nowNanos);
     plannedRevision = inventory.getRevision();
     return round;
+  }
+
+  private boolean canDedicateLeader(List<ControllerStatus> statuses, int switchCount) {
+    List<Member> liveMembers =
+        statuses.stream()
+            .filter(status -> status.state() != State.FAILED)
+            .map(ControllerStatus::member)
+            .toList();
+    return switchCount >= MIN_DEDICATED_SWITCH_COUNT * statuses.size()
+        && liveMembers.stream()
+                .filter(member -> member.id() == leaderId)
+                .flatMap(leader ->
+                    liveMembers.stream().filter(member -> member.region().equals(leader.region())))
+                .count()
+            >= MIN_DEDICATED_REGION_SIZE;
   }
 
   /** Returns the switches whose owner is absent, drained, or known to have no connection. */

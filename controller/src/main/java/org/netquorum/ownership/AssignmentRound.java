@@ -41,6 +41,7 @@ final class AssignmentRound {
   private final Map<Integer, Assignment.Builder> assignments = new TreeMap<>();
   private final Map<Integer, Long> epochLowerBounds = new TreeMap<>();
   private final LongArrayList keys = new LongArrayList();
+  private int dedicatedLeaderId;
 
   AssignmentRound(
       Inventory inventory,
@@ -90,6 +91,17 @@ final class AssignmentRound {
         .formatted(countsByReason, Member.formatId(busiestId), switchCounts[busiestId]);
   }
 
+  /**
+   * Makes the leader the last choice among the controllers inside, or outside, a switch's region.
+   */
+  void setDedicatedLeader(int leaderId) {
+    dedicatedLeaderId = leaderId;
+  }
+
+  boolean isDedicatedLeader(ControllerStatus controller) {
+    return controller.member().id() == dedicatedLeaderId;
+  }
+
   int getChangeCount() {
     return keys.size();
   }
@@ -124,7 +136,10 @@ final class AssignmentRound {
     return backoffs.isInBackoff(switchIndex, controller.member().id(), nowNanos);
   }
 
-  /** Prefers controllers without a backoff, then the switch's region, then the fewest switches. */
+  /**
+   * Prefers controllers without a backoff, then the switch's region, then all but a dedicated
+   * leader, then the fewest switches.
+   */
   @Nullable ControllerStatus findBestController(int switchIndex, boolean requireConnection) {
     return findBestAmong(eligibleControllers, switchIndex, requireConnection);
   }
@@ -145,6 +160,7 @@ final class AssignmentRound {
       if (!requireConnection || candidate.connectedSwitches().get(switchIndex)) {
         long cost =
             getSwitchCount(candidate)
+                + (isDedicatedLeader(candidate) ? 1L << 31 : 0)
                 + (isInRegion(candidate, switchIndex) ? 0 : 1L << 32)
                 + (isInBackoff(candidate, switchIndex) ? 1L << 33 : 0);
         if (cost < bestCost) {

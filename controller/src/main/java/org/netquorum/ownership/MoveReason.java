@@ -16,6 +16,8 @@ enum MoveReason {
   /** The owner is degraded, or lags the log. */
   OWNER_SLOW,
   OWNER_OVERLOADED,
+  /** The owner leads a large cluster. */
+  OWNER_LEADS,
   /** The new owner is in the switch's region, and the previous one is not. */
   REGION,
   BALANCE

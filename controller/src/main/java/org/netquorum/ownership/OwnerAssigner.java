@@ -57,7 +57,8 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
     reports = new ReportTable(log.getLocalId(), health);
     tracker = new ProposalTracker(scheduler);
     planner =
-        new AssignmentPlanner(owners, index -> reservations.getIndex().countFromSwitch(index));
+        new AssignmentPlanner(
+            log.getLocalId(), owners, index -> reservations.getIndex().countFromSwitch(index));
     pauses = new PauseDetector(scheduler::getNanos, PAUSE_THRESHOLD_NANOS);
   }
 

@@ -58,6 +58,13 @@ final class Rebalancer {
       return isAdmitted;
     }
 
+    /** Ignores late commits, and has no timeout. */
+    boolean admitRelief(AssignmentRound round, ControllerStatus target) {
+      boolean isAdmitted = !round.isInTakeover(target) && !target.load().getFeedLate();
+      isDeferring |= !isAdmitted;
+      return isAdmitted;
+    }
+
     /** Returns whether the round has deferred a move. */
     boolean finishRound(boolean hasMoved, long nowNanos) {
       boolean hasDeferred = isDeferring;
@@ -153,8 +160,9 @@ final class Rebalancer {
   }
 
   /**
-   * Takes from the owners with the most switches first. A relief does not wait for late commits,
-   * which the overload may cause.
+   * Takes from a dedicated leader first, and then from the owners with the most switches. The
+   * switches of a leader or of an overloaded owner do not wait for late commits, which they may
+   * cause.
    */
   private void moveToBetterOwners(
       AssignmentRound round,
@@ -167,7 +175,10 @@ final class Rebalancer {
     int oversizedIndex = -1;
     for (ControllerStatus owner :
         owners.stream()
-            .sorted(Comparator.comparingInt(round::getSwitchCount).reversed())
+            .sorted(
+                Comparator.comparing(round::isDedicatedLeader)
+                    .thenComparingInt(round::getSwitchCount)
+                    .reversed())
             .toList()) {
       BitSet switches = round.copySwitches(owner);
       for (int switchIndex = switches.nextSetBit(0);
@@ -175,8 +186,8 @@ final class Rebalancer {
           switchIndex = switches.nextSetBit(switchIndex + 1)) {
         ControllerStatus better = findBetterOwner(round, switchIndex);
         if (better == null
-            || !(isRelief
-                ? !round.isInTakeover(better) && !better.load().getFeedLate()
+            || !(isRelief || round.isDedicatedLeader(owner)
+                ? rebalanceDeferral.admitRelief(round, better)
                 : rebalanceDeferral.admitMove(round, better, nowNanos))) {
           continue;
         }
@@ -199,7 +210,7 @@ final class Rebalancer {
     ControllerStatus owner = requireNonNull(round.findRunningOwner(switchIndex));
     MoveReason reason =
         round.isInRegion(owner, switchIndex) == round.isInRegion(target, switchIndex)
-            ? MoveReason.BALANCE
+            ? (round.isDedicatedLeader(owner) ? MoveReason.OWNER_LEADS : MoveReason.BALANCE)
             : MoveReason.REGION;
     round.assignSwitch(switchIndex, target, isRelief ? MoveReason.OWNER_OVERLOADED : reason);
   }
@@ -220,6 +231,9 @@ final class Rebalancer {
     boolean candidateInRegion = round.isInRegion(candidate, switchIndex);
     if (candidateInRegion != round.isInRegion(owner, switchIndex)) {
       return candidateInRegion;
+    }
+    if (round.isDedicatedLeader(owner) || round.isDedicatedLeader(candidate)) {
+      return !round.isDedicatedLeader(candidate);
     }
     int ownerCount = round.getSwitchCount(owner);
     return ownerCount - round.getSwitchCount(candidate)

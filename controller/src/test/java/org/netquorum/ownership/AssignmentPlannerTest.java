@@ -2,7 +2,6 @@ package org.netquorum.ownership;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -25,8 +24,8 @@ class AssignmentPlannerTest {
 
   private final OwnershipStateMachine owners = new OwnershipStateMachine();
   private final int[] ingressCounts = new int[SWITCH_COUNT];
-  private final AssignmentPlanner planner =
-      new AssignmentPlanner(owners, index -> ingressCounts[index]);
+  private AssignmentPlanner planner =
+      new AssignmentPlanner(/* leaderId= */ 0, owners, index -> ingressCounts[index]);
   private final List<ControllerStatus> statuses = new ArrayList<>();
   private final Inventory inventory;
   private long roundCount;
@@ -155,9 +154,7 @@ class AssignmentPlannerTest {
     setLoad(0, ControllerStatus.UNKNOWN_LOAD.toBuilder());
     setState(0, ControllerStatus.State.LAGGING);
     applyRounds(3);
-    for (int index = 0; index < SWITCH_COUNT; index++) {
-      assertNotEquals(1, owners.getOwner(index).controllerId());
-    }
+    assertEquals(0, countSwitches(1));
   }
 
   @Test
@@ -174,6 +171,28 @@ class AssignmentPlannerTest {
     }
     assertEquals(1, owners.getOwner(1).epoch());
     assertEquals(0, owners.getOwner(0).epoch());
+  }
+
+  @Test
+  void leaderHandsItsSwitchesToItsRegionWhileCommitsAreLateUnlessTheRegionIsSmall() {
+    applyRounds(10);
+    planner = new AssignmentPlanner(/* leaderId= */ 7, owners, _ -> 0);
+    setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder().setCommitsLate(true));
+    applyRounds(5);
+    assertEquals(0, countSwitches(7));
+    assertEquals(3_750, countSwitchesOfSecondRegion());
+
+    setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder());
+    setState(7, ControllerStatus.State.FAILED);
+    setState(8, ControllerStatus.State.FAILED);
+    applyRounds(20);
+    assertTrue(countSwitches(7) > 625);
+  }
+
+  private long countSwitches(int controllerId) {
+    return IntStream.range(0, SWITCH_COUNT)
+        .filter(index -> owners.getOwner(index).controllerId() == controllerId)
+        .count();
   }
 
   private void failAndReturnSecondRegion() {
