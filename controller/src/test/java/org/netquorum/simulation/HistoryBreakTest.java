@@ -227,32 +227,6 @@ class HistoryBreakTest extends ThreeRouteFixture {
   }
 
   @Test
-  void restorePromisesBandwidthOnWhichAnUnconnectedSourceStillSends() throws IOException {
-    Reservation grown = reserve(createRequest("grown", 10, 2000));
-    saveState();
-    call(
-        ReservationServiceGrpc.getResizeMethod(),
-        ResizeRequest.newBuilder().setId("grown").setBandwidthMbps(900).build());
-    getSwitch("a").setControllers(List.of());
-    returnToSavedState(BreakKind.RESTORE);
-
-    var added =
-        deployment
-            .startCall(
-                1,
-                ReservationServiceGrpc.getReserveMethod(),
-                createRequest("added", 900, 1000).toBuilder().setSource("x").build())
-            .awaitCompletion();
-    expectFailure(
-        "WRONG-750",
-        "1800 Mbit/s",
-        () ->
-            assertFalse(
-                added.getReason() == Reason.REASON_UNSPECIFIED && isDelivered(grown),
-                "1800 Mbit/s on 1000"));
-  }
-
-  @Test
   void restoreCutsAMovedPathUntilItsSourceConnects() throws IOException {
     Reservation moved = reserve(createRequest("moved", 10, 100_000));
     saveState();

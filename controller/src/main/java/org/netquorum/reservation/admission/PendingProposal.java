@@ -27,8 +27,8 @@ final class PendingProposal {
   /** Null until a refusal of this request is deferred. */
   RefusalDeferrals.@Nullable Deferral deferral;
 
-  /** The end of the wait for a released reservation to stop delivering to the same port. */
-  long egressDeadlineNanos = Long.MAX_VALUE;
+  /** The end of the wait of {@link RefusalDeferrals#tryDeferUntilTimeout}. */
+  long deferralDeadlineNanos = Long.MAX_VALUE;
 
   /** Null until this proposal may need a preemption. */
   Preemptor.@Nullable Progress preemption;

@@ -37,6 +37,7 @@ final class ProposalDecider {
     var removalHolds = new RemovalHolds(scheduler);
     var idFences = new ConnectionFences<Long>();
     var preemptor = new Preemptor(log, scheduler, searches, routing.switchStates());
+    var lostTraffic = new LostTrafficTracker(state, routing.switchStates());
     requestRules =
         new RequestRules(
             log,
@@ -45,6 +46,7 @@ final class ProposalDecider {
             new SupersededRetries(scheduler),
             idFences,
             removalHolds,
+            lostTraffic,
             new RefusalDeferrals(state, scheduler),
             unconfirmedResizes,
             new RequestMemoryRules(log, scheduler, tokenCount),
@@ -52,7 +54,7 @@ final class ProposalDecider {
     RestorationContexts contexts = new RestorationContexts();
     restorationRules =
         new RestorationRules(
-            log, searches, preemptor, routing.pathSearch(), removalHolds, contexts);
+            log, searches, preemptor, routing.pathSearch(), removalHolds, lostTraffic, contexts);
     gateDecider = new GateDecider(log, routing.pathSearch(), routing.switchStates());
     chunkRules =
         new InventoryChunkRules(

@@ -84,7 +84,7 @@ final class RefusalDeferrals {
       Outcome outcome,
       Runnable retry) {
     if (outcome == Outcome.EGRESS_UNCONFIRMED) {
-      return tryDeferForEgress(pending, retry) ? null : outcome;
+      return tryDeferUntilTimeout(pending, retry) ? null : outcome;
     }
     if (!mayDependOnRelease(request, resize, outcome)) {
       return outcome;
@@ -115,11 +115,12 @@ final class RefusalDeferrals {
     return null;
   }
 
-  private boolean tryDeferForEgress(PendingProposal pending, Runnable retry) {
+  /** Returns false once {@code pending} has waited too long. Otherwise {@code retry} runs soon. */
+  boolean tryDeferUntilTimeout(PendingProposal pending, Runnable retry) {
     long nowNanos = scheduler.getNanos();
-    pending.egressDeadlineNanos =
-        Math.min(pending.egressDeadlineNanos, nowNanos + RELEASE_TIMEOUT_NANOS);
-    if (nowNanos >= pending.egressDeadlineNanos || retries.size() >= MAX_DEFERRED_COUNT) {
+    pending.deferralDeadlineNanos =
+        Math.min(pending.deferralDeadlineNanos, nowNanos + RELEASE_TIMEOUT_NANOS);
+    if (nowNanos >= pending.deferralDeadlineNanos || retries.size() >= MAX_DEFERRED_COUNT) {
       return false;
     }
     addRetry(new Retry(nowNanos, retry));

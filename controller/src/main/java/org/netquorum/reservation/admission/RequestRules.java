@@ -49,6 +49,7 @@ final class RequestRules {
   private final SupersededRetries supersededRetries;
   private final ConnectionFences<Long> idFences;
   private final RemovalHolds removalHolds;
+  private final LostTrafficTracker lostTraffic;
   private final RefusalDeferrals refusalDeferrals;
   private final UnconfirmedResizes unconfirmedResizes;
   private final RequestMemoryRules memoryRules;
@@ -61,6 +62,7 @@ final class RequestRules {
       SupersededRetries supersededRetries,
       ConnectionFences<Long> idFences,
       RemovalHolds removalHolds,
+      LostTrafficTracker lostTraffic,
       RefusalDeferrals refusalDeferrals,
       UnconfirmedResizes unconfirmedResizes,
       RequestMemoryRules memoryRules,
@@ -72,6 +74,7 @@ final class RequestRules {
     this.preemptor = preemptor;
     this.idFences = idFences;
     this.removalHolds = removalHolds;
+    this.lostTraffic = lostTraffic;
     this.supersededRetries = supersededRetries;
     this.refusalDeferrals = refusalDeferrals;
     this.switchStates = switchStates;
@@ -138,6 +141,9 @@ final class RequestRules {
       if (outcome == Outcome.CONFLICT && trySearch(pending, request, resize)) {
         return;
       }
+      if (outcome == Outcome.RELEASE_UNCONFIRMED && tryAvoidLostTraffic(pending, request, resize)) {
+        return;
+      }
       if (outcome == Outcome.NO_CAPACITY && request.hasRefusal() && !isSuperseded) {
         outcome = preemptVictims(pending, request, resize);
       }
@@ -166,10 +172,38 @@ final class RequestRules {
   private @Nullable Outcome decideDryRun(PendingProposal pending, Request request) {
     ReservationRecord record = state.findRecord(request.getId());
     Outcome outcome = writeChange(pending, request, record, /* isSuperseded= */ false);
+    if (outcome == Outcome.RELEASE_UNCONFIRMED
+        && tryAvoidLostTraffic(pending, request, /* resize= */ null)) {
+      return null;
+    }
     if (outcome == Outcome.APPLIED && record == null && !hasFreeBandwidth(request)) {
       outcome = preemptVictims(pending, request, /* resize= */ null);
     }
     return checkRefusal(pending, request, /* resize= */ null, outcome);
+  }
+
+  /** Returns whether {@code routes} need bandwidth that {@link LostTraffic} may use. */
+  private boolean meetsLostTraffic(Request request, @Nullable Resize resize, List<Route> routes) {
+    LostTraffic traffic = lostTraffic.findLostTraffic();
+    return traffic != null && traffic.blocksAnyRoute(routes, createRequirement(request, resize));
+  }
+
+  /**
+   * Searches for another route, or waits for switches that are about to be listed. Returns false if
+   * the request must be refused.
+   */
+  private boolean tryAvoidLostTraffic(
+      PendingProposal pending, Request request, @Nullable Resize resize) {
+    LostTraffic traffic = lostTraffic.findLostTraffic();
+    PathRequirement path = createRequirement(request, resize);
+    return (traffic != null
+            && (resize == null || !resize.keepsPath(state.getBookings()))
+            && searches.<Route>trySearch(
+                pending,
+                search -> traffic.findRoute(search, path),
+                route -> decideRequest(pending, replaceSearch(request, route).build()),
+                () -> decideRequest(pending, request)))
+        || refusalDeferrals.tryDeferUntilTimeout(pending, () -> restartRequest(pending, request));
   }
 
   private boolean hasFreeBandwidth(Request dryRun) {
@@ -232,6 +266,9 @@ final class RequestRules {
    */
   private Outcome previewChange(
       PendingProposal pending, Request request, @Nullable Resize resize, Route route) {
+    if (meetsLostTraffic(request, resize, List.of(route))) {
+      return Outcome.RELEASE_UNCONFIRMED;
+    }
     if (resize == null) {
       return createRecord(
           pending,
@@ -384,8 +421,11 @@ final class RequestRules {
           request.getRefusal(),
           PathRequirement.ofRequest(demand, request.getBandwidthMbps(), null));
     }
-    return isSuperseded
-        ? Outcome.SUPERSEDED
+    if (isSuperseded) {
+      return Outcome.SUPERSEDED;
+    }
+    return meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList())
+        ? Outcome.RELEASE_UNCONFIRMED
         : pathRules.createRecord(
             pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));
   }
@@ -444,6 +484,8 @@ final class RequestRules {
       }
     } else if (checkKeptPath(resize) != Outcome.APPLIED) {
       return Outcome.NO_CAPACITY;
+    } else if (meetsLostTrafficOnKeptPaths(resize)) {
+      return Outcome.RELEASE_UNCONFIRMED;
     }
     if (isEdited) {
       log.getWriter().addSetDemand(record.demand());
@@ -461,6 +503,13 @@ final class RequestRules {
       log.getWriter().addKeepConfirmations(record.slot());
     }
     return Outcome.APPLIED;
+  }
+
+  private boolean meetsLostTrafficOnKeptPaths(Resize resize) {
+    LostTraffic traffic = lostTraffic.findLostTraffic();
+    return traffic != null
+        && resize.record().listCurrentPaths().stream()
+            .anyMatch(path -> traffic.blocksAnyLink(path.links(), resize.getRequirement()));
   }
 
   private static long estimateOptionBytes(ReservationRecord record) {
@@ -484,6 +533,9 @@ final class RequestRules {
             && request.getCandidatesList().stream()
                 .anyMatch(route -> route.getStandbyLinksCount() == 0))) {
       return Outcome.CONFLICT;
+    }
+    if (meetsLostTraffic(request, resize, request.getCandidatesList())) {
+      return Outcome.RELEASE_UNCONFIRMED;
     }
     long bandwidthMbps = resize.bandwidthMbps();
     return request.hasRefusal()

@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
@@ -11,6 +12,7 @@ import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.ExcludedLinks;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.state.Routes;
@@ -26,6 +28,7 @@ final class RestorationRules {
   private final Preemptor preemptor;
   private final PathSearch pathSearch;
   private final RemovalHolds removalHolds;
+  private final LostTrafficTracker lostTraffic;
   private final RestorationContexts contexts;
 
   RestorationRules(
@@ -34,7 +37,9 @@ final class RestorationRules {
       Preemptor preemptor,
       PathSearch pathSearch,
       RemovalHolds removalHolds,
+      LostTrafficTracker lostTraffic,
       RestorationContexts contexts) {
+    this.lostTraffic = lostTraffic;
     this.contexts = contexts;
     this.removalHolds = removalHolds;
     this.log = log;
@@ -92,7 +97,8 @@ final class RestorationRules {
       return;
     } else if (isOptional(change) && Routes.entersDrain(state.getInventory(), record, candidates)) {
       outcome = Outcome.CONFLICT;
-    } else if (isImprovement(change) && removalHolds.entersVacatedLink(candidates)) {
+    } else if (isImprovement(change)
+        && (removalHolds.entersVacatedLink(candidates) || meetsLostTraffic(record, candidates))) {
       outcome = Outcome.CONFLICT;
     } else if (candidates.isEmpty()
         && pending.proposal.getRestore().getInventoryRevision()
@@ -124,6 +130,8 @@ final class RestorationRules {
       outcome = Outcome.APPLIED;
       log.getWriter().addRetireStandby();
       log.getWriter().addResize(record.slot(), record.bandwidthMbps(), /* isAwaited= */ false);
+    } else if (!change.getChangesStandby() && tryAvoidLostTraffic(pending, record, candidates)) {
+      return;
     } else {
       outcome =
           pathRules.moveRecord(
@@ -152,6 +160,27 @@ final class RestorationRules {
         .addRestorationResult(
             pending.origin.id(), change.getSlot(), change.getExpectedRevision(), outcome);
     log.endDecision(contexts.createContext(pending, change, state.getInventory()));
+  }
+
+  private boolean meetsLostTraffic(ReservationRecord record, List<Route> candidates) {
+    LostTraffic traffic = lostTraffic.findLostTraffic();
+    return traffic != null
+        && traffic.blocksAnyRoute(
+            candidates, PathRequirement.ofMove(record, record.bandwidthMbps()));
+  }
+
+  /** Without another route, a path that is broken takes {@code candidates} nevertheless. */
+  private boolean tryAvoidLostTraffic(
+      PendingProposal pending, ReservationRecord record, List<Route> candidates) {
+    if (!meetsLostTraffic(record, candidates)) {
+      return false;
+    }
+    LostTraffic traffic = Objects.requireNonNull(lostTraffic.findLostTraffic());
+    return searches.<Route>trySearch(
+        pending,
+        search -> traffic.findRoute(search, PathRequirement.ofMove(record, record.bandwidthMbps())),
+        route -> decideChange(pending, List.of(route)),
+        () -> decideChange(pending, candidates));
   }
 
   /** Returns whether another decision has retired the standby path that {@code change} gives up. */

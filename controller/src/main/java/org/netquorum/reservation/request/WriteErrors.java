@@ -97,7 +97,9 @@ final class WriteErrors {
                           : "releases with a cancel_request_id"));
       case RELEASE_UNCONFIRMED ->
           createOverloadError(
-              id + " may fit once a source switch has confirmed a release or preemption");
+              id
+                  + " may fit once a source switch has confirmed a release or preemption, or once"
+                  + " each switch has connected after a restore or accept-disks");
       case APPLIED, CONFLICT, SUPERSEDED ->
           throw new IllegalArgumentException("outcome " + outcome + " is not a refusal");
     };

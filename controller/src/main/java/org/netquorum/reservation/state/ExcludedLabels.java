@@ -46,6 +46,11 @@ final class ExcludedLabels {
     return listed != null && !listed.get(switchIndex);
   }
 
+  int countListedSwitches() {
+    BitSet listed = listedSwitches;
+    return listed == null ? 0 : listed.cardinality();
+  }
+
   boolean containsLabel(int switchIndex, int label) {
     return Arrays.binarySearch(getLabels(switchIndex), label) >= 0;
   }

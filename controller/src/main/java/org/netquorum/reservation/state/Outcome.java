@@ -24,7 +24,10 @@ public enum Outcome {
   CANCELLED,
   /** The new record or path would exceed the {@link MemoryBudget}. */
   STATE_FULL,
-  /** The request would fit once the ingress of a released or shrunk reservation has confirmed. */
+  /**
+   * The request may fit once a switch has confirmed that it sends no more for a released, shrunk or
+   * lost reservation.
+   */
   RELEASE_UNCONFIRMED,
   /** The caller's token has no room in the {@link RequestMemory}. */
   REQUEST_MEMORY_FULL,

@@ -49,6 +49,7 @@ final class ReplicaSnapshots {
     SnapshotHeader.Builder header =
         baseHeader.toBuilder()
             .setRecoverySequence(state.recoverySequence)
+            .setRecoverySwitchCount(state.recoverySwitchCount)
             .addAllUploads(state.uploads.capture())
             .addAllLearnedLimits(state.getBookings().getTables().listLearnedLimits())
             .setInventoryFences(state.inventoryFences.capture())
@@ -138,6 +139,7 @@ final class ReplicaSnapshots {
         state.gates.withGates(state.getInventory(), GateCodec.decodeGates(header.getGates()));
     state.abandonedReleases = AbandonedReleases.readHeader(header, state.getInventory());
     state.recoverySequence = header.getRecoverySequence();
+    state.recoverySwitchCount = header.getRecoverySwitchCount();
     state.watchPositionOffset = header.getWatchPositionOffset();
     state.cancelledReserves.loadKeys(header.getCancelledReservesList());
     state.uploads.load(header.getUploadsList());

@@ -70,6 +70,7 @@ public final class ReplicaState {
 
   long watchPositionOffset;
   volatile long recoverySequence;
+  int recoverySwitchCount;
   long timeMillis;
   volatile int clusterVersion = VersionRange.SUPPORTED.max();
   volatile PortGates gates = PortGates.NONE;
@@ -125,6 +126,7 @@ public final class ReplicaState {
     copy.tenants = tenants;
     copy.abandonedReleases = abandonedReleases;
     copy.recoverySequence = recoverySequence;
+    copy.recoverySwitchCount = recoverySwitchCount;
     copy.watchPositionOffset = watchPositionOffset;
     copy.lastSequence.setRelease(getLastSequence());
     return copy;
@@ -263,6 +265,7 @@ public final class ReplicaState {
     // A restored cluster has version 5, although its state may not have been raised to it yet.
     if (clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0) {
       recoverySequence = floor;
+      recoverySwitchCount = inventory.getSwitchCount();
       timeMillis = Math.max(timeMillis, timeMicros / 1000);
       events.skipLostNumbers(timeMicros);
       events.startChange(timeMillis, floor, DecisionCause.MAINTENANCE, EventHistory.NO_LINK, 0, 0);
@@ -276,6 +279,16 @@ public final class ReplicaState {
    */
   public long getRecoverySequence() {
     return recoverySequence;
+  }
+
+  /** Returns the number of switch indexes at {@link #getRecoverySequence}, or 0. */
+  public int getRecoverySwitchCount() {
+    return recoverySwitchCount;
+  }
+
+  /** Returns the number of switches whose lost labels are logged since the last break. */
+  public int countListedSwitches() {
+    return store.lostLabels.countListedSwitches();
   }
 
   /**
