@@ -93,6 +93,11 @@ public interface ReservationTable extends IsolationState {
     return true;
   }
 
+  /** Returns whether an eighth of the link's capacity is free. Any thread. */
+  default boolean hasSpareBandwidth(int directedLink) {
+    return true;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

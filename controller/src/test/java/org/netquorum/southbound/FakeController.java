@@ -66,6 +66,7 @@ public final class FakeController
   final PausableScheduler scheduler;
   final Southbound southbound;
   final FakeLinkStates linkStates = new FakeLinkStates();
+  final Set<Integer> fullLinks = new HashSet<>();
   final Set<Integer> connectedSwitches = new HashSet<>();
 
   /** The observer calls other than {@link #onVerified}, as text. */
@@ -374,6 +375,11 @@ public final class FakeController
   @Override
   public void addListener(ReplicatedLog.Listener listener) {
     logListener = listener;
+  }
+
+  @Override
+  public boolean hasSpareBandwidth(int directedLink) {
+    return !fullLinks.contains(directedLink);
   }
 
   @Override

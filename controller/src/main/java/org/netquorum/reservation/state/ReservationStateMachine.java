@@ -80,6 +80,13 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public boolean hasSpareBandwidth(int directedLink) {
+    LinkBookings bookings = getBookings();
+    return 8 * bookings.getFreeMbps(directedLink)
+        >= bookings.getInventory().getCapacityMbps(directedLink);
+  }
+
+  @Override
   public boolean isOverbooked(int switchIndex) {
     return getBookings()
             .getTables()

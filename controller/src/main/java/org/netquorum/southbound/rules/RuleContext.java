@@ -32,6 +32,7 @@ public record RuleContext(
     MeterBurst meterBurst,
     HopConfirmationTracker hopConfirmations,
     HopExchange hopExchange,
+    ConfirmationDeferrals deferrals,
     InstallListener installListener,
     LearnedLimits learnedLimits,
     IntPredicate isOverbooked,
