@@ -2,6 +2,7 @@ package org.netquorum.model;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +106,12 @@ public record ReservationRecord(
   }
 
   public @Nullable Leg findLeg(LegRole role) {
-    return legs.stream().filter(leg -> leg.role() == role).findAny().orElse(null);
+    for (int index = 0; index < legs.size(); index++) {
+      if (legs.get(index).role() == role) {
+        return legs.get(index);
+      }
+    }
+    return null;
   }
 
   /** Returns whether the record has a reverse leg, which one of {@link #listDirections} has not. */
@@ -184,6 +190,10 @@ public record ReservationRecord(
 
   /** Returns the directed links of the current paths of all legs. */
   public int[] getCurrentLinks() {
+    PathVersion path = getCurrentPath();
+    if (legs.size() == 1 && path != null) {
+      return path.links().clone();
+    }
     return legs.stream()
         .filter(Leg::isActive)
         .flatMapToInt(leg -> Arrays.stream(leg.paths().getLast().links()))
@@ -240,7 +250,7 @@ public record ReservationRecord(
 
   /** Returns whether only a resize can be unconfirmed: each leg has a confirmed current path. */
   public boolean arePathsConfirmed() {
-    return legs.stream().allMatch(Leg::isPathConfirmed);
+    return matchesAllLegs(Leg::isPathConfirmed);
   }
 
   /**
@@ -285,9 +295,8 @@ public record ReservationRecord(
     return matchesRevision(earlierRevision)
         || (phase == Phase.ACTIVE
             && earlierRevision <= revision
-            && legs.stream()
-                .allMatch(
-                    leg -> !leg.isActive() || leg.paths().getLast().revision() <= earlierRevision));
+            && matchesAllLegs(
+                leg -> !leg.isActive() || leg.paths().getLast().revision() <= earlierRevision));
   }
 
   /**
@@ -313,7 +322,17 @@ public record ReservationRecord(
 
   /** Returns false if a reroute must wait until the ingress has retired an older path. */
   public boolean canAddPath() {
-    return legs.stream().allMatch(leg -> leg.paths().size() < Leg.MAX_PATHS);
+    return matchesAllLegs(leg -> leg.paths().size() < Leg.MAX_PATHS);
+  }
+
+  /** Each move calls it several times, so it allocates no stream. */
+  private boolean matchesAllLegs(Predicate<Leg> condition) {
+    for (int index = 0; index < legs.size(); index++) {
+      if (!condition.test(legs.get(index))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether a resize to {@code newBandwidthMbps} succeeds even if no path fits. */

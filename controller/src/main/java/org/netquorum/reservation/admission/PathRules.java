@@ -259,13 +259,22 @@ final class PathRules {
     PathChange change = PathChange.of(record, route);
     IntPredicate fits =
         link -> hasBandwidth.test(link) && state.getBookings().hasLabelAndRule(link, path);
-    return Arrays.stream(Routes.getLinks(route))
-                .allMatch(change.newLinks() == null ? hasBandwidth : fits)
+    return matchesAllLinks(Routes.getLinks(route), change.newLinks() == null ? hasBandwidth : fits)
             && (!path.needsStandby()
-                || Arrays.stream(Routes.getStandbyLinks(route))
-                    .allMatch(change.newStandbyLinks() == null ? hasBandwidth : fits))
+                || matchesAllLinks(
+                    Routes.getStandbyLinks(route),
+                    change.newStandbyLinks() == null ? hasBandwidth : fits))
         ? change
         : null;
+  }
+
+  private static boolean matchesAllLinks(int[] links, IntPredicate condition) {
+    for (int link : links) {
+      if (!condition.test(link)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /**

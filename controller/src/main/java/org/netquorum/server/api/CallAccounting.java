@@ -62,9 +62,9 @@ final class CallAccounting extends SimpleDecoratingHttpService {
     try {
       return startCall(context, request);
     } finally {
-      if (!request.isEmpty()) {
+      if (!request.isEmpty() && request.demand() == 0) {
         // Discards a body that no service reads, since a client can keep the reply from ending.
-        // A request accepts only its first subscriber.
+        // A request accepts only its first subscriber, and creates an exception for each other.
         request.subscribe(context.eventLoop());
       }
     }

@@ -80,7 +80,11 @@ public record FlowMatch(
   /** {@code field} must not be one that a flat field can express. */
   public FlowMatch withField(MatchField field) {
     return copyWith(
-        inPort, ethType, Stream.concat(otherFields.stream(), Stream.of(field)).toList());
+        inPort,
+        ethType,
+        otherFields.isEmpty()
+            ? List.of(field)
+            : Stream.concat(otherFields.stream(), Stream.of(field)).toList());
   }
 
   FlowMatch withoutOtherFields() {

@@ -208,7 +208,7 @@ public final class CommandWriter {
   @Nullable Batch completeBatch(int xid) {
     Batch batch = batches.peek();
     if (batch == null || batch.barrierXid() != xid) {
-      if (batches.stream().anyMatch(later -> later.barrierXid() == xid)) {
+      if (batch != null && batches.stream().anyMatch(later -> later.barrierXid() == xid)) {
         rereadTables.run();
       }
       return null;

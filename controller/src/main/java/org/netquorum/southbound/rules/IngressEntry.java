@@ -359,10 +359,12 @@ final class IngressEntry extends RuleEntry {
     InstallListener listener = getContext().installListener();
     table
         .getRevalidations()
-        .runAfterChange(changeNumber, () -> {
-          PathStage.REVALIDATED.log(slot);
-          listener.onIngressConfirmed(slot, role, revision);
-        });
+        .runAfterChange(
+            changeNumber,
+            () -> {
+              PathStage.REVALIDATED.log(slot);
+              listener.onIngressConfirmed(slot, role, revision);
+            });
   }
 
   private void updateSwitchover(IngressState state) {
