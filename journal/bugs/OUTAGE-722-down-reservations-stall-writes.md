@@ -1,11 +1,16 @@
-# OUTAGE-722: `DOWN` reservations retry without backoff, and stall all writes (open)
+# OUTAGE-722: `DOWN` reservations retry without backoff, and stall all writes
 
 **Found by** an independent model tester of the limits.
 
 **How it showed.** With 1,000 `DOWN` reservations that each needed over 1,024 victims, unrelated writes took 4 s.
 
-**Cause**, by reading. Each retry repeats the search for victims on the admission thread, although nothing has changed.
+**Cause.** Every scan, at least each 300 ms, searched for each of them again and asked the leader for victims, although nothing had changed. The other controllers adopted them too, since a share of such records always looks stalled.
 
-**No fix was attempted yet.** It belongs with the one scheduler of all background work.
+**Fix.** A failed search waits in `FailedSearches` for a change of the topology or of its record, or for bandwidth on a link that blocked it. An unknown obstacle, such as a full table, keeps the period of 300 ms, and every other wait ends after 10 s.
+The leader can refuse for reasons that no origin sees, so `ProposalBackoff` repeats an equal change after 0.3 s, and then at doubling intervals up to 4.8 s. Only one other controller adopts such records.
 
-**Expected failure.** `known-issues/run OUTAGE-722`.
+**Tests.** `RestorationSchedulingTest.failedSearchWaitsForBandwidthOnItsBlockingLink` and `refusedPreemptionBacksOffAlthoughLinksChangeAndThenSucceeds`.
+
+**Cost.** A preemption whose victims become able to confirm starts up to 4.8 s later. Any link change counts as relevant, so a storm still repeats the local searches, within the fifth of a thread that background work gets.
+
+**Other places.** Moves off suspect links and searches for standby paths repeated their preemptions likewise, and use the same two classes.

@@ -22,12 +22,11 @@ import org.netquorum.runtime.PeerChannel;
 import org.netquorum.runtime.Scheduler;
 
 /**
- * The real admission over an ideal log, in which an entry commits after 5 ms. The admission thread
- * is infinitely fast: it has finished all its tasks when a method of this class returns.
+ * The real admission over an ideal log, in which an entry commits after 5 ms by default. The
+ * admission thread is infinitely fast: it has finished all its tasks when a method of this class
+ * returns.
  */
 final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
-  private static final long COMMIT_NANOS = 5_000_000;
-
   record Entry(long index, long[] keys, ByteString body) {}
 
   final ArrayDeque<Entry> uncommittedEntries = new ArrayDeque<>();
@@ -35,6 +34,12 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
   /** The part of the clock's time that is due to steps of the wall clock. */
   long wallClockStepNanos;
 
+  long commitNanos = 5_000_000;
+
+  /** The cost of replication, for which the entries queue. */
+  long commitNanosPerByte;
+
+  private long replicatedNanos;
   private final Scheduler clock;
   private final BiConsumer<Long, ByteString> onCommit;
   private final BiConsumer<Integer, Long> onShed;
@@ -133,7 +138,10 @@ final class ScriptedLeader implements BlockLog, PeerChannel, Scheduler {
   long appendEntry(long[] keys, ByteString body) {
     long index = ++lastIndex;
     uncommittedEntries.add(new Entry(index, keys, body));
-    clock.schedule(COMMIT_NANOS, () -> commitEntriesThrough(index));
+    replicatedNanos =
+        Math.max(replicatedNanos, clock.getNanos()) + commitNanosPerByte * body.size();
+    clock.schedule(
+        replicatedNanos - clock.getNanos() + commitNanos, () -> commitEntriesThrough(index));
     return index;
   }
 

@@ -25,6 +25,7 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   NestedPrefixSupport nestedPrefixSupport = NestedPrefixSupport.SUPPORTED;
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
   private final Set<Integer> suspectedIds = new HashSet<>();
+  final Set<Integer> degradedIds = new HashSet<>();
   int staleSwitchIndex = -1;
   int portSpeedMbps;
   PortState defaultPortState = PortState.UP;
@@ -97,6 +98,11 @@ final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealt
   @Override
   public boolean isAlive(int controllerId) {
     return !suspectedIds.contains(controllerId);
+  }
+
+  @Override
+  public boolean isDegraded(int controllerId) {
+    return degradedIds.contains(controllerId);
   }
 
   @Override

@@ -1,18 +1,17 @@
 package org.netquorum.reservation.restoration;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LinkState;
 import org.netquorum.model.LinkStateTable;
 import org.netquorum.model.Member;
 import org.netquorum.model.OwnerTable;
@@ -34,8 +33,8 @@ import org.netquorum.runtime.WorkScheduler;
  * Finds the reservations that need a new path, from the current state alone, so that restoration
  * survives any failover. A failure marks the records on its links as <em>candidates</em>, and a
  * record stays one until a scan finds no action for it. The live controllers divide the slots among
- * themselves. Each also scans the candidates of the other shares in random order, in case a
- * controller is alive but makes no progress.
+ * themselves. Each reports its records on a link that goes down at once, and finds the others by
+ * scans, which are background work. It also scans the other shares, for {@link ShareAdoption}.
  */
 public final class FailureScanner implements ReservationTable.Listener {
   private static final long POLL_NANOS = 10_000_000L;
@@ -46,11 +45,15 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   private static final int SLOTS_PER_TASK = 1024;
 
-  /** Below 1, since requests also change the affected records of a share that has stalled. */
-  private static final double STALLED_RATIO = 0.9;
-
-  /** The slots equal to {@code rank} modulo {@code count}. */
+  /**
+   * The slots equal to {@code rank} modulo {@code count}; none if {@code rank} is {@code count}.
+   */
   record Share(int rank, int count) implements SlotShare {
+    boolean isEmpty() {
+      return rank == count;
+    }
+
+    /** Requires that the share is not empty. */
     @Override
     public int findNextSlot(int firstSlot) {
       return firstSlot + Math.floorMod(rank - firstSlot, count);
@@ -72,18 +75,24 @@ public final class FailureScanner implements ReservationTable.Listener {
     void addAffected(ReservationRecord record);
 
     /**
-     * Receives the slot of a record on a failed link, in any share, when it becomes a candidate.
+     * Receives the slot of a record, in any share, on a link that has failed and is not flapping.
      */
     void onCandidateAdded(int slot);
 
-    /**
-     * Returns whether the record waits for a search or a decision, so that a scan need not decode
-     * it.
-     */
+    /** Returns whether the record waits for a search, a decision or a change of the network. */
     boolean isQueued(int slot);
 
-    /** Returns whether so many records wait that a rescan would mostly find them again. */
+    /**
+     * Returns whether the record is queued so that the failure of a further link, which {@code
+     * isFlapping} or not, changes nothing.
+     */
+    boolean isRestoring(int slot, boolean isFlapping);
+
+    /** Returns whether so many broken records wait that this controller can take no others. */
     boolean hasBacklog();
+
+    /** Returns the time in which a working controller gets a restoration decided. */
+    long getProgressTimeoutNanos();
   }
 
   private final ReplicatedLog log;
@@ -95,14 +104,19 @@ public final class FailureScanner implements ReservationTable.Listener {
   private final RandomGenerator random;
   private final Sink sink;
 
-  /** In a storm every poll finds a new failure, so scans are background work. */
   private final WorkScheduler<Job> stateJobs;
 
   /** The slots of the candidates, in all shares. */
   private final BitSet candidates = new BitSet();
 
-  /** The affected records that the last rescan found in another controller's share. */
-  private final List<ReservationRecord> suspectedRecords = new ArrayList<>();
+  /** The slots of this share on links that have gone down, until they are reported. */
+  private final BitSet failedSlots = new BitSet();
+
+  /** The slots of this share with another new failure, which a scan reports even if queued. */
+  private final BitSet changedSlots = new BitSet();
+
+  private final FlappingLinks flappingLinks;
+  private final ShareAdoption adoption;
 
   private Share share = new Share(0, 1);
   private @Nullable OwnerShare ownerShare;
@@ -113,6 +127,8 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   private int runningScanCount;
   private int linkQuarter;
+  private boolean isReportScheduled;
+  private boolean isRescanPending;
   private boolean needsScan;
   private boolean needsAllLinks;
   private BitSet polledAvoidedSwitches = new BitSet();
@@ -140,7 +156,12 @@ public final class FailureScanner implements ReservationTable.Listener {
     polledInventory = state.getInventory();
     nextRescanNanos = scheduler.getNanos();
     nextRetryScanNanos = nextRescanNanos;
+    flappingLinks = pathHealth.getFlappingLinks();
+    adoption = new ShareAdoption(state, pathHealth);
     scheduler.repeat(POLL_NANOS, this::poll);
+    scheduler.repeat(
+        FlappingLinks.SAMPLE_PERIOD_NANOS,
+        () -> flappingLinks.sampleLinks(link -> addBrokenCandidates(link, /* isNew= */ true)));
   }
 
   void setOwners(OwnerTable owners) {
@@ -154,11 +175,16 @@ public final class FailureScanner implements ReservationTable.Listener {
    * that has changed since its search.
    */
   @Nullable SlotShare findPlannedShare() {
-    Share owned = ownerShare == null ? share : ownerShare.findShare(state.getInventory());
-    if (state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION) {
+    Share live = share.isEmpty() ? null : share;
+    Share owned = ownerShare == null ? live : ownerShare.findShare(state.getInventory());
+    if (live == null || state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION) {
       return owned;
     }
-    return owned == null || owned.equals(share) ? share : new SlotShare.Union(owned, share);
+    return owned == null || owned.equals(live) ? live : new SlotShare.Union(owned, live);
+  }
+
+  boolean isOwnSlot(int slot) {
+    return share.containsSlot(slot);
   }
 
   int getLiveControllerCount() {
@@ -169,6 +195,7 @@ public final class FailureScanner implements ReservationTable.Listener {
   public void onRecordChanged(RecordChange change) {
     int slot = change.getSlot();
     EncodedRecord after = change.getAfter();
+    adoption.onRecordChanged(change);
     if (after == null || after.getPhase() == Phase.RELEASED) {
       removeCandidate(slot);
     } else if (after.getPhase() == Phase.DOWN
@@ -209,16 +236,14 @@ public final class FailureScanner implements ReservationTable.Listener {
   }
 
   private void poll() {
-    if (!log.isReady() || runningScanCount > 0) {
+    if (!log.isReady()) {
       return;
     }
+    updateShare();
     IntPredicate isFailed = pathHealth.createFailureTest();
     pollFailures(isFailed);
     pollAvoidedSwitches();
     boolean isRescanDue = scheduler.getNanos() - nextRescanNanos >= 0;
-    if (isRescanDue || needsScan || needsAllLinks) {
-      updateShare();
-    }
     if (isRescanDue) {
       nextRescanNanos = scheduler.getNanos() + RESCAN_NANOS;
       // For failures that the view reported while they were stale, and for later paths across one.
@@ -230,21 +255,29 @@ public final class FailureScanner implements ReservationTable.Listener {
       needsScan = true;
       checkLinks(isFailed, 0, 4);
     }
-    boolean mayRescan = !sink.hasBacklog();
+    isRescanPending |= isRescanDue;
+    if (runningScanCount == 0) {
+      startScans();
+    }
+  }
+
+  private void startScans() {
+    long nowNanos = scheduler.getNanos();
     // A link may have come up.
     boolean isRetryDue =
-        isRescanDue
+        isRescanPending
             || (linkStates.getChangeCount() != scannedChangeCount
-                && scheduler.getNanos() - nextRetryScanNanos >= 0);
-    if (needsScan || (mayRescan && isRetryDue && !candidates.isEmpty())) {
+                && nowNanos - nextRetryScanNanos >= 0);
+    if (!share.isEmpty() && (needsScan || (isRetryDue && !candidates.isEmpty()))) {
       scannedChangeCount = linkStates.getChangeCount();
-      nextRetryScanNanos = scheduler.getNanos() + RETRY_SCAN_NANOS;
+      nextRetryScanNanos = nowNanos + RETRY_SCAN_NANOS;
       needsScan = false;
       new Scan(share, sink::addAffected).submitTask();
     }
-    if (isRescanDue && mayRescan) {
+    if (isRescanPending && !sink.hasBacklog()) {
       sampleOtherShare();
     }
+    isRescanPending = false;
   }
 
   private void updateShare() {
@@ -261,7 +294,7 @@ public final class FailureScanner implements ReservationTable.Listener {
       if (link < 0) {
         needsAllLinks = true;
       } else {
-        checkLink(isFailed, link);
+        checkLink(isFailed, link, /* isNew= */ true);
       }
     }
   }
@@ -282,30 +315,86 @@ public final class FailureScanner implements ReservationTable.Listener {
   private void checkLinks(IntPredicate isFailed, int firstQuarter, int endQuarter) {
     int linkCount = state.getInventory().getDirectedLinkCount() / 2;
     for (int link = firstQuarter * linkCount / 4; link < endQuarter * linkCount / 4; link++) {
-      checkLink(isFailed, 2 * link);
+      checkLink(isFailed, 2 * link, /* isNew= */ false);
     }
   }
 
-  private void checkLink(IntPredicate isFailed, int link) {
+  /** {@code isNew} tells that the view has just reported a failure of {@code link}. */
+  private void checkLink(IntPredicate isFailed, int link, boolean isNew) {
     LinkBookings bookings = state.getBookings();
-    if (link < bookings.getInventory().getDirectedLinkCount()
-        && bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) > 0
-        && isFailed.test(link)) {
+    if (link >= bookings.getInventory().getDirectedLinkCount()
+        || bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) == 0
+        || !isFailed.test(link)) {
+      return;
+    }
+    if (linkStates.getReportedState(link) == LinkState.DOWN) {
+      flappingLinks.addDownLink(link, isNew);
+      addBrokenCandidates(link, isNew);
+    } else {
       addCandidates(link);
     }
   }
 
-  /** Adds the records on both directions of {@code link}. */
-  private void addCandidates(int link) {
-    state.getIndex().forEachOnLink(link, this::addCandidate);
-    state.getIndex().forEachOnLink(link ^ 1, this::addCandidate);
-    needsScan = true;
+  /** Adds the records on a link that is down, and reports those of this share without a scan. */
+  private void addBrokenCandidates(int link, boolean isNew) {
+    boolean isFlapping = flappingLinks.isFlapping(link);
+    forEachOnLink(
+        link,
+        slot -> {
+          if (!isFlapping && (isNew || !candidates.get(slot))) {
+            sink.onCandidateAdded(slot);
+          }
+          candidates.set(slot);
+          if (share.containsSlot(slot) && !sink.isRestoring(slot, isFlapping)) {
+            failedSlots.set(slot);
+          }
+        });
+    scheduleReport();
   }
 
-  private void addCandidate(int slot) {
-    if (!candidates.get(slot)) {
-      candidates.set(slot);
-      sink.onCandidateAdded(slot);
+  private void scheduleReport() {
+    if (!isReportScheduled && !failedSlots.isEmpty()) {
+      isReportScheduled = true;
+      scheduler.execute(this::reportFailedSlots);
+    }
+  }
+
+  private void reportFailedSlots() {
+    isReportScheduled = false;
+    for (int slot : failedSlots.stream().limit(SLOTS_PER_TASK).toArray()) {
+      failedSlots.clear(slot);
+      checkRecord(slot, sink::addAffected);
+    }
+    scheduleReport();
+  }
+
+  /** Adds the records on a link whose failure may concern none of them. */
+  private void addCandidates(int link) {
+    forEachOnLink(
+        link,
+        slot -> {
+          if (!candidates.get(slot)) {
+            candidates.set(slot);
+            sink.onCandidateAdded(slot);
+          }
+          if (share.containsSlot(slot)) {
+            changedSlots.set(slot);
+            needsScan = true;
+          }
+        });
+  }
+
+  private void forEachOnLink(int link, IntConsumer action) {
+    state.getIndex().forEachOnLink(link, action);
+    state.getIndex().forEachOnLink(link ^ 1, action);
+  }
+
+  private void checkRecord(int slot, Consumer<ReservationRecord> onFound) {
+    ReservationRecord record = state.getRecord(slot);
+    if (record != null && pathHealth.needsPath(record)) {
+      onFound.accept(record);
+    } else {
+      removeCandidate(slot);
     }
   }
 
@@ -324,58 +413,47 @@ public final class FailureScanner implements ReservationTable.Listener {
     return slot;
   }
 
+  /** The others exclude a degraded controller, so it excludes itself unless it is alone. */
   private Share computeShare() {
     int rank = 0;
-    int count = 1;
+    int otherCount = 0;
     for (Member member : log.getMembers()) {
       if (member.id() != log.getLocalId()
           && health.isAlive(member.id())
           && !health.isDegraded(member.id())) {
         rank += member.id() < log.getLocalId() ? 1 : 0;
-        count++;
+        otherCount++;
       }
     }
-    return new Share(rank, count);
+    return otherCount > 0 && health.isDegraded(log.getLocalId())
+        ? new Share(otherCount, otherCount)
+        : new Share(rank, otherCount + 1);
   }
 
-  /**
-   * Scans a random share, and reports its affected records in the next rescan if nearly all are
-   * unchanged. Otherwise its own controller is restoring them, and a second proposal would only
-   * delay it.
-   */
+  /** Every other sample starts at the preceding share, which this controller is first to adopt. */
   private void sampleOtherShare() {
-    if (suspectedRecords.isEmpty()) {
-      int firstRank = candidates.isEmpty() ? 0 : random.nextInt(share.count());
-      IntStream.range(firstRank, firstRank + share.count())
-          .mapToObj(rank -> new Share(rank % share.count(), share.count()))
+    if (adoption.hasSuspects()) {
+      adoption.adoptStalledRecords(
+          scheduler.getNanos(), sink.getProgressTimeoutNanos(), sink::addAffected);
+    } else if (!candidates.isEmpty()) {
+      int count = share.count();
+      int firstRank = random.nextBoolean() ? share.rank() + count - 1 : random.nextInt(count);
+      IntStream.range(firstRank, firstRank + count)
+          .mapToObj(rank -> new Share(rank % count, count))
           .filter(other -> !other.equals(share) && findNextCandidate(other, 0) >= 0)
           .findFirst()
-          .ifPresent(other -> new Scan(other, this::addSuspectedRecord).submitTask());
-      return;
+          .ifPresent(other -> {
+            adoption.startSample(
+                scheduler.getNanos(),
+                share.isEmpty() ? count : Math.floorMod(share.rank() - other.rank(), count));
+            new Scan(other, this::addSuspectedRecord).submitTask();
+          });
     }
-    List<ReservationRecord> unchanged = new ArrayList<>();
-    for (ReservationRecord suspected : suspectedRecords) {
-      ReservationRecord record = state.findSamePath(suspected);
-      if (record != null) {
-        unchanged.add(record);
-      }
-    }
-    if (unchanged.size() >= STALLED_RATIO * suspectedRecords.size()) {
-      unchanged.stream().filter(pathHealth::needsPath).forEach(sink::addAffected);
-    }
-    suspectedRecords.clear();
   }
 
-  /** A record may lack a standby path for long, so only one other controller repeats its search. */
   private void addSuspectedRecord(ReservationRecord record) {
-    if (pathHealth.selectAction(record).cause() != DecisionCause.PROTECTION) {
-      suspectedRecords.add(record);
-      return;
-    }
     SlotShare planned = findPlannedShare();
-    if (planned != null && planned.containsSlot(record.slot())) {
-      sink.addAffected(record);
-    }
+    adoption.addRecord(record, planned != null && planned.containsSlot(record.slot()));
   }
 
   /** One pass over the candidates of a share. */
@@ -405,20 +483,15 @@ public final class FailureScanner implements ReservationTable.Listener {
           return;
         }
         nextSlot = slot + 1;
-        if (!sink.isQueued(slot)) {
-          checkRecord(slot);
+        boolean isChanged = changedSlots.get(slot);
+        if (isChanged) {
+          changedSlots.clear(slot);
+        }
+        if (isChanged || !sink.isQueued(slot)) {
+          checkRecord(slot, onFound);
         }
       }
       submitTask();
-    }
-
-    private void checkRecord(int slot) {
-      ReservationRecord record = state.getRecord(slot);
-      if (record != null && pathHealth.needsPath(record)) {
-        onFound.accept(record);
-      } else {
-        removeCandidate(slot);
-      }
     }
   }
 }

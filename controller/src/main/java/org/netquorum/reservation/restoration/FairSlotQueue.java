@@ -4,32 +4,52 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.BitSet;
 import java.util.TreeMap;
+import org.netquorum.model.DemandOptions;
 
 /**
- * A queue of distinct slots, ordered by priority. The groups of one priority take turns, so a large
+ * A queue of distinct slots, ordered by ascending key. The groups of one key take turns, so a large
  * group delays no other.
  */
 final class FairSlotQueue {
-  private final TreeMap<Integer, Int2ObjectLinkedOpenHashMap<IntArrayFIFOQueue>> groupsByPriority =
+  /** A key is a priority. With this offset, it puts a slot behind those of all priorities. */
+  static final int LOW_KEY_OFFSET = DemandOptions.LOWEST_PRIORITY + 1;
+
+  record Entry(int key, int group, int slot) {}
+
+  private final TreeMap<Integer, Int2ObjectLinkedOpenHashMap<IntArrayFIFOQueue>> groupsByKey =
       new TreeMap<>();
   private final BitSet queuedSlots = new BitSet();
   private int size;
 
   /** Does nothing if {@code slot} is queued. */
-  void addSlot(int priority, int group, int slot) {
+  void addSlot(int key, int group, int slot) {
     if (!queuedSlots.get(slot)) {
       queuedSlots.set(slot);
       size++;
-      groupsByPriority
-          .computeIfAbsent(priority, _ -> new Int2ObjectLinkedOpenHashMap<>())
+      groupsByKey
+          .computeIfAbsent(key, _ -> new Int2ObjectLinkedOpenHashMap<>())
           .computeIfAbsent(group, _ -> new IntArrayFIFOQueue())
           .enqueue(slot);
     }
   }
 
+  /** Undoes the removal of {@code entry}, unless its slot is queued again. */
+  void restoreEntry(Entry entry) {
+    if (queuedSlots.get(entry.slot())) {
+      return;
+    }
+    queuedSlots.set(entry.slot());
+    size++;
+    var slotsByGroup =
+        groupsByKey.computeIfAbsent(entry.key(), _ -> new Int2ObjectLinkedOpenHashMap<>());
+    slotsByGroup.computeIfAbsent(entry.group(), _ -> new IntArrayFIFOQueue());
+    slotsByGroup.getAndMoveToFirst(entry.group()).enqueueFirst(entry.slot());
+  }
+
   /** Requires that the queue is not empty. */
-  int removeNextSlot() {
-    var slotsByGroup = groupsByPriority.firstEntry().getValue();
+  Entry removeNextEntry() {
+    int key = getFirstKey();
+    var slotsByGroup = groupsByKey.firstEntry().getValue();
     int group = slotsByGroup.firstIntKey();
     IntArrayFIFOQueue slots = slotsByGroup.getAndMoveToLast(group);
     int slot = slots.dequeueInt();
@@ -37,16 +57,24 @@ final class FairSlotQueue {
       slotsByGroup.remove(group);
     }
     if (slotsByGroup.isEmpty()) {
-      groupsByPriority.pollFirstEntry();
+      groupsByKey.pollFirstEntry();
     }
     queuedSlots.clear(slot);
     size--;
-    return slot;
+    return new Entry(key, group, slot);
   }
 
   /** Requires that the queue is not empty. */
-  int getHighestPriority() {
-    return groupsByPriority.firstKey();
+  int getFirstKey() {
+    return groupsByKey.firstKey();
+  }
+
+  boolean containsKey(int key) {
+    return groupsByKey.containsKey(key);
+  }
+
+  boolean containsKeyAbove(int key) {
+    return !groupsByKey.isEmpty() && groupsByKey.lastKey() > key;
   }
 
   boolean containsSlot(int slot) {

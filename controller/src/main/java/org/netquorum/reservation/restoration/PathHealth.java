@@ -5,10 +5,12 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.LinkState;
@@ -35,6 +37,7 @@ public final class PathHealth {
   private final SwitchStateTable switchStates;
   private final AvoidedSwitches avoidedSwitches;
   private final LongSupplier recoverySequence;
+  private final FlappingLinks flappingLinks;
 
   /**
    * The earlier paths that lack a rule on a switch of this controller, by the time of the report.
@@ -53,6 +56,40 @@ public final class PathHealth {
     this.switchStates = switchStates;
     this.recoverySequence = recoverySequence;
     avoidedSwitches = new AvoidedSwitches(switchStates);
+    flappingLinks = new FlappingLinks(linkStates);
+  }
+
+  /** Returns null if {@code action}, which is that of {@code record}, needs no search. */
+  @Nullable RestorationClass selectClass(ReservationRecord record, RestorationAction action) {
+    return switch (action.kind()) {
+      case RESTORE ->
+          isBrokenOnlyByFlappingLinks(record) ? RestorationClass.FLAPPING : RestorationClass.BROKEN;
+      case MOVE, EVICT -> RestorationClass.MOVE;
+      case RETRY -> RestorationClass.DOWN;
+      case PROTECT -> RestorationClass.PROTECTION;
+      case PROMOTE, NONE -> null;
+    };
+  }
+
+  private boolean isBrokenOnlyByFlappingLinks(ReservationRecord record) {
+    PathVersion path = Objects.requireNonNull(record.getCurrentPath());
+    IntPredicate staysDown =
+        link ->
+            getInventory().isLinkRemoved(link)
+                || (linkStates.getReportedState(link) == LinkState.DOWN
+                    && !flappingLinks.isFlapping(link));
+    return !exceedsDelay(record, path) && findLink(path, staysDown) == RestorationAction.NO_LINK;
+  }
+
+  FlappingLinks getFlappingLinks() {
+    return flappingLinks;
+  }
+
+  /** Returns a counter that increases with each change of the inventory or the view. */
+  long getTopologyVersion() {
+    return getInventory().getRevision()
+        + linkStates.getChangeCount()
+        + switchStates.getConditionChangeCount();
   }
 
   RestorationAction selectAction(ReservationRecord record) {
@@ -81,7 +118,7 @@ public final class PathHealth {
     if (replacement.kind() != Kind.NONE) {
       return replacement;
     }
-    if (!isConfirmed) {
+    if (!isConfirmed && !hasUnreachableEndpoint(record)) {
       int blockedLink = findLink(path, link -> preventsInstallation(record, path, link));
       if (blockedLink != RestorationAction.NO_LINK) {
         return new RestorationAction(Kind.MOVE, DecisionCause.SWITCH_FAULT, blockedLink);
@@ -302,6 +339,12 @@ public final class PathHealth {
     return (linkStates.getReportedState(link) == LinkState.UNREACHABLE && !awaitsSwitches)
         || (target != record.demand().destination()
             && (getAvoidedSwitches().get(target) || bookings.get().isOverbooked(target)));
+  }
+
+  /** All links of such a switch are unreachable, so no search can succeed. */
+  private boolean hasUnreachableEndpoint(ReservationRecord record) {
+    return switchStates.getSwitchState(record.demand().source()) == SwitchState.UNREACHABLE
+        || switchStates.getSwitchState(record.demand().destination()) == SwitchState.UNREACHABLE;
   }
 
   private boolean hasUnreachableTransit(ReservationRecord record, PathVersion path) {

@@ -14,22 +14,22 @@ import org.netquorum.model.DemandOptions;
  * stops delaying the others.
  */
 final class PriorityBarrier {
-  /** Above one commit across a WAN. */
-  private static final long PROGRESS_TIMEOUT_NANOS = 300_000_000L;
-
-  /** By priority: the records on failed links whose restoration is not decided yet. */
+  /** By priority: the records whose restoration is not decided yet. */
   private final List<BitSet> pendingSlots =
       Stream.generate(BitSet::new).limit(DemandOptions.LOWEST_PRIORITY).toList();
 
   private final IntPredicate isBroken;
   private final LongSupplier nanoClock;
+  private final LongSupplier progressTimeoutNanos;
 
   /** The last time at which a pending record was restored, or none was pending. */
   private long progressNanos;
 
   private boolean isOpen = true;
 
-  PriorityBarrier(IntPredicate isBroken, LongSupplier nanoClock) {
+  PriorityBarrier(
+      IntPredicate isBroken, LongSupplier nanoClock, LongSupplier progressTimeoutNanos) {
+    this.progressTimeoutNanos = progressTimeoutNanos;
     this.isBroken = isBroken;
     this.nanoClock = nanoClock;
   }
@@ -43,14 +43,24 @@ final class PriorityBarrier {
     pendingSlots.get(priority).set(slot);
   }
 
-  boolean containsSlot(int slot) {
+  private boolean containsSlot(int slot) {
     return !isOpen && pendingSlots.stream().anyMatch(slots -> slots.get(slot));
   }
 
-  /** Records that the restoration of {@code slot} is decided. */
-  void removeSlot(int slot) {
+  /** Returns whether the change of the record in {@code slot} ends its wait. */
+  boolean onRecordChanged(int slot) {
+    if (!containsSlot(slot) || isBroken.test(slot)) {
+      return false;
+    }
     pendingSlots.forEach(slots -> slots.clear(slot));
     progressNanos = nanoClock.getAsLong();
+    return true;
+  }
+
+  /** Returns whether no priority has been delayed for {@code durationNanos}. */
+  boolean hasBeenOpenFor(long durationNanos) {
+    return findLowestAdmittedPriority() == DemandOptions.LOWEST_PRIORITY
+        && nanoClock.getAsLong() - progressNanos >= durationNanos;
   }
 
   /** Returns the lowest priority that may be restored now. */
@@ -60,7 +70,8 @@ final class PriorityBarrier {
       while (!slots.isEmpty() && !isBroken.test(slots.length() - 1)) {
         slots.clear(slots.length() - 1);
       }
-      if (!slots.isEmpty() && nanoClock.getAsLong() - progressNanos < PROGRESS_TIMEOUT_NANOS) {
+      if (!slots.isEmpty()
+          && nanoClock.getAsLong() - progressNanos < progressTimeoutNanos.getAsLong()) {
         return priority;
       }
       if (!slots.isEmpty()) {

@@ -41,6 +41,10 @@ final class RestorationWaits {
         && nowNanos - wait.startNanos() >= TIMEOUT_NANOS;
   }
 
+  boolean containsSlot(int slot) {
+    return waitsBySlot.containsKey(slot);
+  }
+
   void forEachRecord(Consumer<ReservationRecord> action) {
     waitsBySlot.values().forEach(wait -> action.accept(wait.record()));
   }

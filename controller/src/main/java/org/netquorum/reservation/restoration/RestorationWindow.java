@@ -13,9 +13,27 @@ import org.netquorum.runtime.WorkScheduler;
 
 /**
  * Bounds the changes of one controller between their proposal and the confirmation of their new
- * path (journal/restoration-pacing.md).
+ * path (journal/restoration-pacing.md), and with a {@link CommitWindow} those that are undecided.
  */
 final class RestorationWindow {
+  /** The shares of the log and the switches, which divide the base size of the cluster. */
+  enum Pace {
+    /** For records that carry no traffic. The target is above a commit across a continent. */
+    URGENT(1, 3, 100_000_000L),
+    /** For the others, which yield to those and to the clients' writes. */
+    BACKGROUND(8, 32, 50_000_000L);
+
+    private final int unconfirmedDivisor;
+    private final int undecidedDivisor;
+    private final long commitTargetNanos;
+
+    Pace(int unconfirmedDivisor, int undecidedDivisor, long commitTargetNanos) {
+      this.unconfirmedDivisor = unconfirmedDivisor;
+      this.undecidedDivisor = undecidedDivisor;
+      this.commitTargetNanos = commitTargetNanos;
+    }
+  }
+
   /**
    * The least sum of all controllers' base windows. A burst of them restores the paths of a spine
    * at once.
@@ -31,7 +49,9 @@ final class RestorationWindow {
   private final ReservationStateMachine state;
   private final Scheduler scheduler;
   private final Supplier<FlowCacheLag> flowCacheLag;
+  private final IntSupplier controllerCount;
   private final InFlightWindow window;
+  private final CommitWindow commits;
 
   /** The slots whose new path is not installed yet, with the time of the proposal. */
   private final Int2LongLinkedOpenHashMap installationsBySlot = new Int2LongLinkedOpenHashMap();
@@ -43,26 +63,42 @@ final class RestorationWindow {
       ReservationStateMachine state,
       Scheduler scheduler,
       Supplier<FlowCacheLag> flowCacheLag,
-      IntSupplier controllerCount) {
+      IntSupplier controllerCount,
+      Pace pace) {
     this.state = state;
     this.scheduler = scheduler;
     this.flowCacheLag = flowCacheLag;
-    window =
-        new InFlightWindow(() ->
-            Math.ceilDiv(
-                Math.max(
-                    MIN_CLUSTER_SIZE, state.getInventory().getSwitchCount() / SWITCHES_PER_ENTRY),
-                controllerCount.getAsInt()));
+    this.controllerCount = controllerCount;
+    window = new InFlightWindow(() -> computeBaseSize(pace.unconfirmedDivisor));
+    commits =
+        new CommitWindow(
+            () -> computeBaseSize(pace.undecidedDivisor), controllerCount, pace.commitTargetNanos);
+  }
+
+  private int computeBaseSize(int divisor) {
+    return Math.ceilDiv(
+        Math.max(MIN_CLUSTER_SIZE, state.getInventory().getSwitchCount() / SWITCHES_PER_ENTRY),
+        divisor * controllerCount.getAsInt());
+  }
+
+  CommitWindow getCommits() {
+    return commits;
   }
 
   int getFreeCount() {
-    return window.getFreeCount(scheduler.getNanos());
+    long nowNanos = scheduler.getNanos();
+    return Math.min(window.getFreeCount(nowNanos), commits.getFreeCount(nowNanos));
   }
 
-  /** Adds a proposed change, which replaces an unconfirmed one of {@code slot}. */
-  void startChange(int slot) {
+  /** Removes an unconfirmed change of {@code slot}, which a new proposal replaces. */
+  void cancelInstallation(int slot) {
     endInstallation(slot, /* isCompleted= */ false);
-    expiredSlots.clear(slot);
+    if (expiredSlots.get(slot)) {
+      expiredSlots.clear(slot);
+    }
+  }
+
+  void startChange() {
     window.recordStart();
   }
 
@@ -81,7 +117,8 @@ final class RestorationWindow {
     if (expiredSlots.get(slot)) {
       expiredSlots.clear(slot);
       window.recordStart();
-      endChange(scheduler.getNanos() - INSTALL_TIMEOUT_NANOS, /* isCompleted= */ false);
+      long nowNanos = scheduler.getNanos();
+      window.recordEnd(nowNanos - INSTALL_TIMEOUT_NANOS, nowNanos, /* isCompleted= */ false);
     }
     return endInstallation(slot, /* isCompleted= */ true);
   }
@@ -96,7 +133,7 @@ final class RestorationWindow {
       // Only a late confirmation shows a saturated switch. A silent one must not narrow the window.
       installationsBySlot.remove(slot);
       expiredSlots.set(slot);
-      endChange(scheduler.getNanos(), /* isCompleted= */ false);
+      window.recordEnd(scheduler.getNanos(), scheduler.getNanos(), /* isCompleted= */ false);
     }
   }
 

@@ -4,14 +4,15 @@ import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -23,6 +24,7 @@ import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.OwnerTable;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.RecordChange;
+import org.netquorum.model.ReservationIndex.State;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.model.VersionRange;
@@ -34,6 +36,7 @@ import org.netquorum.reservation.StateLimit;
 import org.netquorum.reservation.restoration.RestorationAction.Kind;
 import org.netquorum.reservation.restoration.RestorationPlanner.Plan;
 import org.netquorum.reservation.restoration.RestorationPlanner.Purpose;
+import org.netquorum.reservation.restoration.RestorationWindow.Pace;
 import org.netquorum.reservation.state.DecisionListener;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.Outcome;
@@ -52,22 +55,35 @@ import org.netquorum.runtime.WorkScheduler;
 
 /**
  * Moves the reservations that {@link FailureScanner} reports to new paths, or marks them down, in
- * batches. It leaves room for new requests at every stage (journal/restoration-pacing.md).
+ * batches. It is the one scheduler of that work (journal/restoration-scheduler.md):
+ *
+ * <ul>
+ *   <li>Each {@link RestorationClass} has a queue, which is ordered by priority.
+ *   <li>Records without traffic use the urgent window. All others, and while broken records wait
+ *       also those that are down, use the background window, so every class makes progress.
+ *   <li>A record whose search has failed waits in {@link FailedSearches}.
+ * </ul>
  */
 public final class Restorer
     implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
+  /** While broken records are searched for, each other queue gets one batch per this many. */
+  private static final int BROKEN_BATCHES_PER_TURN = 8;
+
   /** Per record and {@link #STALE_RETRY_PERIOD_NANOS}. After further refusals it awaits a scan. */
   private static final int MAX_IMMEDIATE_RETRY_COUNT = 3;
-
-  /** The undecided changes of all controllers. The leader is serial, and its queue is bounded. */
-  private static final int MAX_CLUSTER_PROPOSAL_COUNT = 32_768;
 
   /** Above the longest time between two reports of one missing rule. */
   private static final long MISSING_RULE_TIMEOUT_NANOS = 3_500_000_000L;
 
-  private static final long EXPIRY_PERIOD_NANOS = 50_000_000L;
+  /** A record that stays down closes {@link #downBarrier} again only after this time. */
+  private static final long BARRIER_PAUSE_NANOS = 1_000_000_000L;
+
+  /** Above one commit across a WAN. */
+  private static final long MIN_PROGRESS_TIMEOUT_NANOS = 300_000_000L;
+
+  private static final long POLL_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
 
   private final ReservationLog log;
@@ -78,28 +94,29 @@ public final class Restorer
 
   private final FailureScanner scanner;
   private final ReservationCounters counters;
-  private final RestorationWindow window;
+  private final RestorationWindow urgentWindow;
+  private final RestorationWindow backgroundWindow;
+  private final RestorationProgress progress;
   private final StateLimit stateLimit;
   private final Reoptimizer reoptimizer;
 
-  /** Records whose current path is broken. */
+  private final Map<RestorationClass, PlanningQueue> queues = new EnumMap<>(RestorationClass.class);
   private final PlanningQueue brokenRecords;
-
-  /** Records whose standby path is missing or broken. */
+  private final PlanningQueue flappingRecords;
+  private final PlanningQueue movedRecords;
+  private final PlanningQueue downRecords;
   private final PlanningQueue unprotectedRecords;
+  private final PlanningQueue reoptimizedRecords;
 
-  private final ProtectionRetries protectionRetries = new ProtectionRetries();
+  /** The slots that have had a search for a standby path in this period. */
+  private final BitSet protectionAttempts = new BitSet();
+
+  private final ProposalBackoff backoff = new ProposalBackoff();
 
   /**
    * The slots of the next proposal of promotions, which wait for neither a search nor the window.
    */
   private final IntLinkedOpenHashSet promotedSlots = new IntLinkedOpenHashSet();
-
-  /** Records with any other action. */
-  private final PlanningQueue retriedRecords;
-
-  /** Records whose path works, but may be longer than necessary. */
-  private final PlanningQueue reoptimizedRecords;
 
   /** The slots whose change is undecided. */
   private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
@@ -112,7 +129,11 @@ public final class Restorer
   /** The broken records whose candidates the leader refuses for a limit that no search can see. */
   private final RestorationWaits refusals = new RestorationWaits();
 
-  private final PriorityBarrier barrier;
+  private final PriorityBarrier brokenBarrier;
+  private final PriorityBarrier downBarrier;
+
+  /** The topology version at which {@link #downBarrier} was last closed. */
+  private long downBarrierVersion = -1;
 
   public Restorer(
       ReservationLog log,
@@ -133,44 +154,57 @@ public final class Restorer
 
     this.counters = counters;
     this.stateLimit = stateLimit;
-    barrier = new PriorityBarrier(this::awaitsRestoration, scheduler::getNanos);
+    progress = new RestorationProgress(scheduler);
+    brokenBarrier =
+        new PriorityBarrier(
+            this::awaitsRestoration, scheduler::getNanos, this::getProgressTimeoutNanos);
+    downBarrier =
+        new PriorityBarrier(this::isDown, scheduler::getNanos, this::getProgressTimeoutNanos);
     reoptimizer = new Reoptimizer(state, pathHealth, stateLimit::isNearlyFull);
-    brokenRecords =
-        new PlanningQueue(
-            planner, Purpose.RESTORATION, this::needsPrimaryPath, this::proposeRestorations);
-    retriedRecords =
-        new PlanningQueue(
-            planner, Purpose.RETRY, this::needsPrimaryPath, this::proposeRestorations);
-    unprotectedRecords =
-        new PlanningQueue(
-            planner,
-            Purpose.PROTECTION,
-            record -> pathHealth.selectAction(record).kind() == Kind.PROTECT,
-            this::proposeStandbys);
+    brokenRecords = addQueue(RestorationClass.BROKEN, planner, Purpose.RESTORATION);
+    flappingRecords = addQueue(RestorationClass.FLAPPING, planner, Purpose.RESTORATION);
+    movedRecords = addQueue(RestorationClass.MOVE, planner, Purpose.RETRY);
+    downRecords = addQueue(RestorationClass.DOWN, planner, Purpose.RETRY);
+    unprotectedRecords = addQueue(RestorationClass.PROTECTION, planner, Purpose.PROTECTION);
     reoptimizedRecords =
-        new PlanningQueue(
-            planner.withoutFurtherDrains(),
-            Purpose.IMPROVEMENT,
-            pathHealth::canReoptimize,
-            this::proposeImprovements);
+        addQueue(RestorationClass.IMPROVEMENT, planner.withoutFurtherDrains(), Purpose.IMPROVEMENT);
     scanner = createScanner.apply(this);
-
-    window = new RestorationWindow(state, scheduler, flowCacheLag, scanner::getLiveControllerCount);
+    IntSupplier controllerCount = scanner::getLiveControllerCount;
+    urgentWindow =
+        new RestorationWindow(state, scheduler, flowCacheLag, controllerCount, Pace.URGENT);
+    backgroundWindow =
+        new RestorationWindow(state, scheduler, flowCacheLag, controllerCount, Pace.BACKGROUND);
     state.addListener(scanner);
 
-    scheduler.repeat(
-        EXPIRY_PERIOD_NANOS,
-        () -> {
-          window.expireInstallations();
-          requestBatches();
-        });
+    scheduler.repeat(POLL_PERIOD_NANOS, this::pollQueues);
     scheduler.repeat(STALE_RETRY_PERIOD_NANOS, this::retryWaitingRecords);
     scheduler.repeat(Reoptimizer.PERIOD_NANOS, this::selectReoptimizations);
+    scheduler.repeat(FailedSearches.PROTECTION_PERIOD_NANOS, protectionAttempts::clear);
     scheduler.repeat(
-        ProtectionRetries.PERIOD_NANOS,
-        () ->
-            protectionRetries.startPeriod(
-                pathHealth.getLinkStates().getChangeCount(), state.getInventory().getRevision()));
+        RestorationProgress.LOG_PERIOD_NANOS,
+        () -> progress.logPeriod(queued -> getQueue(queued).slots.getSize()));
+  }
+
+  private PlanningQueue addQueue(
+      RestorationClass restorationClass, PathPlanner planner, Purpose purpose) {
+    PlanningQueue queue = new PlanningQueue(restorationClass, planner, purpose);
+    queues.put(restorationClass, queue);
+    return queue;
+  }
+
+  private PlanningQueue getQueue(RestorationClass restorationClass) {
+    return Objects.requireNonNull(queues.get(restorationClass));
+  }
+
+  private void pollQueues() {
+    urgentWindow.expireInstallations();
+    backgroundWindow.expireInstallations();
+    long topologyVersion = pathHealth.getTopologyVersion();
+    for (PlanningQueue queue : queues.values()) {
+      queue.failures.releaseDueSlots(
+          scheduler.getNanos(), topologyVersion, state.getBookings(), queue::addReleasedSlot);
+    }
+    requestBatches();
   }
 
   /** Until this is called, planned moves are divided by the failure detector. */
@@ -178,54 +212,42 @@ public final class Restorer
     scanner.setOwners(owners);
   }
 
-  private boolean needsPrimaryPath(ReservationRecord record) {
-    return pathHealth.selectAction(record).concernsPrimaryPath();
-  }
-
   private void selectReoptimizations() {
-    if (!reoptimizedRecords.hasSlots() && !reoptimizedRecords.isPlanning) {
+    if (reoptimizedRecords.slots.isEmpty() && !reoptimizedRecords.isPlanning) {
       reoptimizer.selectSlots(
           scheduler.getNanos(),
           scanner.findPlannedShare(),
           scanner.getLiveControllerCount(),
-          slot -> reoptimizedRecords.slots.addSlot(/* priority= */ 0, /* group= */ 0, slot));
+          slot -> reoptimizedRecords.slots.addSlot(/* key= */ 0, /* group= */ 0, slot));
     }
   }
 
   @Override
   public void addAffected(ReservationRecord record) {
-    if (!proposalsBySlot.containsKey(record.slot())) {
-      RestorationAction action = pathHealth.selectAction(record);
-      if (action.kind() == Kind.RESTORE) {
-        PathStage.DETECTED.log(record.slot());
+    int slot = record.slot();
+    if (proposalsBySlot.containsKey(slot)) {
+      return;
+    }
+    RestorationAction action = pathHealth.selectAction(record);
+    RestorationClass restorationClass = pathHealth.selectClass(record, action);
+    if (action.kind() == Kind.PROMOTE) {
+      if (promotedSlots.isEmpty()) {
+        scheduler.execute(this::proposePromotions);
       }
-      // Records with the same failed link, or else the same source, tend to fail alike.
-      int group =
-          action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
-      int slot = record.slot();
-      int priority = record.demand().options().priority();
-      switch (action.kind()) {
-        case PROMOTE -> {
-          if (promotedSlots.isEmpty()) {
-            scheduler.execute(this::proposePromotions);
-          }
-          promotedSlots.add(slot);
-        }
-        case PROTECT -> {
-          if (protectionRetries.tryStartAttempt(slot)) {
-            unprotectedRecords.slots.addSlot(priority, group, slot);
-          }
-        }
-        case RESTORE -> brokenRecords.slots.addSlot(priority, group, slot);
-        default -> retriedRecords.slots.addSlot(/* priority= */ 0, group, slot);
-      }
-      requestBatches();
+      promotedSlots.add(slot);
+    } else if (restorationClass != null) {
+      getQueue(restorationClass).addRecord(record, action);
     }
   }
 
   /** Reads no record while all have the same priority. */
   @Override
   public void onCandidateAdded(int slot) {
+    addToBarrier(brokenBarrier, slot, findOutrankedPriority());
+  }
+
+  /** Returns the lowest priority in use, or 0 if no other one is in use. */
+  private int findOutrankedPriority() {
     LinkBookings bookings = state.getBookings();
     int highestPriority = 0;
     int lowestPriority = DemandOptions.LOWEST_PRIORITY;
@@ -235,19 +257,52 @@ public final class Restorer
     while (highestPriority < lowestPriority && !bookings.isPriorityInUse(highestPriority)) {
       highestPriority++;
     }
-    EncodedRecord record =
-        highestPriority < lowestPriority ? state.getState().viewRecord(slot) : null;
-    if (record != null && record.getPriority() < lowestPriority) {
+    return highestPriority < lowestPriority ? lowestPriority : 0;
+  }
+
+  private void addToBarrier(PriorityBarrier barrier, int slot, int outrankedPriority) {
+    EncodedRecord record = outrankedPriority > 0 ? state.getState().viewRecord(slot) : null;
+    if (record != null && record.getPriority() < outrankedPriority) {
       barrier.addSlot(slot, record.getPriority());
     }
+  }
+
+  /**
+   * A path for a record that is down shows that the network has gained capacity, which the records
+   * of higher priorities in all shares must try first.
+   */
+  private void closeDownBarrier(int priority) {
+    long topologyVersion = pathHealth.getTopologyVersion();
+    int outrankedPriority = findOutrankedPriority();
+    if (outrankedPriority > 0
+        && topologyVersion != downBarrierVersion
+        && (downBarrierVersion < 0 || downBarrier.hasBeenOpenFor(BARRIER_PAUSE_NANOS))) {
+      downBarrierVersion = topologyVersion;
+      for (int slot = 0; slot < state.getSlotLimit(); slot++) {
+        if (isDown(slot)) {
+          addToBarrier(downBarrier, slot, outrankedPriority);
+        }
+      }
+      downRecords.failures.releaseHigherPriorities(priority, downRecords::addReleasedSlot);
+    }
+  }
+
+  private boolean isDown(int slot) {
+    return state.getIndex().hasState(slot, State.DOWN);
   }
 
   /** A record that may wait for a flapping link must delay no other. */
   private boolean awaitsRestoration(int slot) {
     ReservationRecord record = state.getRecord(slot);
     return record != null
-        && pathHealth.selectAction(record).kind() == Kind.RESTORE
+        && pathHealth.selectClass(record, pathHealth.selectAction(record))
+            == RestorationClass.BROKEN
         && !pathHealth.isBrokenOnlyByDampedLinks(record);
+  }
+
+  @Override
+  public long getProgressTimeoutNanos() {
+    return Math.max(MIN_PROGRESS_TIMEOUT_NANOS, 2 * log.getDecisionLatencyNanos());
   }
 
   /** The log shows the loss of a rule only for the current path, which is renewed. */
@@ -264,10 +319,22 @@ public final class Restorer
 
   @Override
   public boolean isQueued(int slot) {
-    return brokenRecords.slots.containsSlot(slot) || proposalsBySlot.containsKey(slot);
+    for (PlanningQueue queue : queues.values()) {
+      if (queue.restorationClass != RestorationClass.IMPROVEMENT && queue.containsSlot(slot)) {
+        return true;
+      }
+    }
+    return proposalsBySlot.containsKey(slot) || (hasBacklog() && waits.containsSlot(slot));
   }
 
-  /** Adds nothing to a backlog, which would otherwise never end, and which suspends rescans. */
+  @Override
+  public boolean isRestoring(int slot, boolean isFlapping) {
+    return brokenRecords.containsSlot(slot)
+        || (isFlapping && flappingRecords.containsSlot(slot))
+        || proposalsBySlot.containsKey(slot);
+  }
+
+  /** Adds nothing to a backlog, which would otherwise never end. */
   private void retryWaitingRecords() {
     pathHealth.removeIncompletePathsBefore(scheduler.getNanos() - MISSING_RULE_TIMEOUT_NANOS);
     refusalCountsBySlot.clear();
@@ -295,94 +362,165 @@ public final class Restorer
     return brokenRecords.slots.getSize() > BATCH_SIZE;
   }
 
-  /** Returns how many more changes may be proposed now. */
-  private int computeFreeCount() {
-    return Math.min(
-        window.getFreeCount(),
-        MAX_CLUSTER_PROPOSAL_COUNT / scanner.getLiveControllerCount() - proposalsBySlot.size());
-  }
-
   private void requestBatches() {
-    brokenRecords.requestBatch();
-    if (!brokenRecords.hasSlots()) {
-      retriedRecords.requestBatch();
-      unprotectedRecords.requestBatch();
-      reoptimizedRecords.requestBatch();
-    }
+    queues.values().forEach(PlanningQueue::requestBatch);
   }
 
   /** Slots that wait for a search. One batch of them at a time is a job of the search pool. */
   private final class PlanningQueue implements Job {
+    final RestorationClass restorationClass;
     final FairSlotQueue slots = new FairSlotQueue();
+    final FailedSearches failures;
     private final RestorationPlanner planner;
     private final Purpose purpose;
-    private final boolean isRetry;
-    private final Predicate<ReservationRecord> needsSearch;
-
-    /** Receives the inventory revision and the plans of a batch. */
-    private final BiConsumer<Long, List<Plan>> onPlanned;
 
     private boolean isPlanning;
+    private long batchCount;
 
-    /** A stack of the slots for which the last batch had no time. They come first. */
-    private final IntArrayList unplannedSlots = new IntArrayList();
+    /** The {@code batchCount} of the broken records at the start of the last batch. */
+    private long seenBrokenBatchCount;
 
-    /** Retries are background work for as long as most of them fail again. */
-    private WorkClass workClass;
+    /** The entries of {@link #records}, by slot. */
+    private final Int2ObjectOpenHashMap<FairSlotQueue.Entry> takenEntries =
+        new Int2ObjectOpenHashMap<>();
+
+    /** Whether most searches of the last batch led to no proposal. */
+    private boolean areSearchesFailing;
 
     // The input and the result of the current batch.
     private final List<ReservationRecord> records = new ArrayList<>();
     private LinkBookings bookings = state.getBookings();
+    private long topologyVersion;
     private int controllerCount;
     private List<Plan> plans = List.of();
 
-    PlanningQueue(
-        PathPlanner pathPlanner,
-        Purpose purpose,
-        Predicate<ReservationRecord> needsSearch,
-        BiConsumer<Long, List<Plan>> onPlanned) {
-      this.needsSearch = needsSearch;
-      this.onPlanned = onPlanned;
+    PlanningQueue(RestorationClass restorationClass, PathPlanner pathPlanner, Purpose purpose) {
+      this.restorationClass = restorationClass;
       this.purpose = purpose;
-      isRetry = purpose != Purpose.RESTORATION;
       planner = new RestorationPlanner(scheduler, pathPlanner);
-      workClass = isRetry ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
+      failures = new FailedSearches(slots, purpose == Purpose.PROTECTION, scheduler.getNanos());
+    }
+
+    boolean containsSlot(int slot) {
+      return slots.containsSlot(slot)
+          || failures.containsSlot(slot)
+          || takenEntries.containsKey(slot);
+    }
+
+    void addRecord(ReservationRecord record, RestorationAction action) {
+      int slot = record.slot();
+      if (action.kind() == Kind.EVICT) {
+        failures.removeSlot(slot);
+      }
+      if (containsSlot(slot) || (purpose == Purpose.PROTECTION && protectionAttempts.get(slot))) {
+        return;
+      }
+      if (purpose == Purpose.PROTECTION) {
+        protectionAttempts.set(slot);
+      } else if (purpose == Purpose.RESTORATION) {
+        PathStage.DETECTED.log(slot);
+      }
+      // The search for a record of another share has probably failed there.
+      int keyOffset =
+          purpose == Purpose.RESTORATION || scanner.isOwnSlot(slot)
+              ? 0
+              : FairSlotQueue.LOW_KEY_OFFSET;
+      // Records with the same failed link, or else the same source, tend to fail alike.
+      int group =
+          action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
+      slots.addSlot(keyOffset + record.demand().options().priority(), group, slot);
+      requestBatch();
+    }
+
+    /** A record of another share is left to that share's controller, or to a new adoption. */
+    void addReleasedSlot(int slot) {
+      EncodedRecord record = scanner.isOwnSlot(slot) ? state.getState().viewRecord(slot) : null;
+      if (record != null) {
+        slots.addSlot(failures.getQueueKey(record.getPriority()), ~record.getSource(), slot);
+      }
+    }
+
+    private RestorationWindow selectWindow() {
+      return switch (restorationClass) {
+        case BROKEN -> urgentWindow;
+        case MOVE, DOWN -> brokenRecords.slots.isEmpty() ? urgentWindow : backgroundWindow;
+        case FLAPPING, PROTECTION, IMPROVEMENT -> backgroundWindow;
+      };
+    }
+
+    private WorkClass selectWorkClass() {
+      return switch (restorationClass) {
+        case BROKEN -> WorkClass.RESTORATION;
+        case FLAPPING, MOVE, DOWN ->
+            areSearchesFailing ? WorkClass.BACKGROUND : WorkClass.RESTORATION;
+        case PROTECTION, IMPROVEMENT -> WorkClass.BACKGROUND;
+      };
+    }
+
+    private int findLowestAdmittedPriority() {
+      return switch (restorationClass) {
+        case BROKEN -> brokenBarrier.findLowestAdmittedPriority();
+        case DOWN ->
+            Math.min(
+                brokenBarrier.findLowestAdmittedPriority(),
+                downBarrier.findLowestAdmittedPriority());
+        case FLAPPING, MOVE, PROTECTION, IMPROVEMENT -> DemandOptions.LOWEST_PRIORITY;
+      };
     }
 
     void requestBatch() {
-      if (!isPlanning && hasAdmittedSlots() && computeFreeCount() > 0) {
+      boolean yields =
+          brokenRecords.isPlanning
+              && brokenRecords.batchCount - seenBrokenBatchCount < BROKEN_BATCHES_PER_TURN;
+      if (!isPlanning
+          && !yields
+          && hasAdmittedSlots()
+          && selectWindow().getFreeCount() > 0
+          && log.isReady()) {
         isPlanning = true;
+        batchCount++;
+        seenBrokenBatchCount = brokenRecords.batchCount;
         scheduler.execute(this::submitBatch);
       }
     }
 
-    boolean hasSlots() {
-      return !slots.isEmpty() || !unplannedSlots.isEmpty();
-    }
-
     private boolean hasAdmittedSlots() {
-      return !unplannedSlots.isEmpty()
-          || (!slots.isEmpty()
-              && (isRetry || slots.getHighestPriority() <= barrier.findLowestAdmittedPriority()));
+      return !slots.isEmpty()
+          && slots.getFirstKey() % FairSlotQueue.LOW_KEY_OFFSET <= findLowestAdmittedPriority();
     }
 
     private void submitBatch() {
-      int limit = Math.min(BATCH_SIZE, computeFreeCount());
+      // Few searches for an improvement lead to a move, and the reoptimizer bounds those.
+      int limit =
+          purpose == Purpose.IMPROVEMENT && areSearchesFailing
+              ? BATCH_SIZE
+              : Math.min(BATCH_SIZE, selectWindow().getFreeCount());
       while (records.size() < limit && hasAdmittedSlots()) {
-        int slot = unplannedSlots.isEmpty() ? slots.removeNextSlot() : unplannedSlots.popInt();
+        FairSlotQueue.Entry entry = slots.removeNextEntry();
+        int slot = entry.slot();
         ReservationRecord record = state.getRecord(slot);
-        if (record != null
-            && log.isReady()
-            && !proposalsBySlot.containsKey(slot)
-            && needsSearch.test(record)) {
+        if (record == null || proposalsBySlot.containsKey(slot)) {
+          continue;
+        }
+        if (needsSearch(record)) {
           records.add(record);
+          takenEntries.put(slot, entry);
+        } else if (purpose != Purpose.IMPROVEMENT) {
+          addAffected(record);
         }
       }
       bookings = state.getBookings();
+      topologyVersion = pathHealth.getTopologyVersion();
       controllerCount = scanner.getLiveControllerCount();
-      if (records.isEmpty() || !searches.trySubmit(workClass, ClientId.LOCAL, this)) {
+      if (records.isEmpty() || !searches.trySubmit(selectWorkClass(), ClientId.LOCAL, this)) {
         finishBatch();
       }
+    }
+
+    private boolean needsSearch(ReservationRecord record) {
+      return purpose == Purpose.IMPROVEMENT
+          ? pathHealth.canReoptimize(record)
+          : pathHealth.selectClass(record, pathHealth.selectAction(record)) == restorationClass;
     }
 
     @Override
@@ -392,29 +530,73 @@ public final class Restorer
 
     @Override
     public void onCompleted() {
-      plans =
-          plans.stream()
-              .map(Restorer.this::removeDrainedCandidates)
-              .map(Restorer.this::removeOversizedCandidates)
-              .toList();
-      long failureCount = plans.stream().filter(plan -> plan.candidates().isEmpty()).count();
-      boolean areSearchesFailing = 2 * failureCount >= plans.size();
-      workClass =
-          purpose == Purpose.IMPROVEMENT
-                  || purpose == Purpose.PROTECTION
-                  || (isRetry && areSearchesFailing)
-              ? WorkClass.BACKGROUND
-              : WorkClass.RESTORATION;
-      records
-          .subList(plans.size(), records.size())
-          .reversed()
-          .forEach(record -> unplannedSlots.push(record.slot()));
-      plans.forEach(plan -> plan.blockingLinks().forEach(reoptimizer::addBlockingLink));
-      onPlanned.accept(bookings.getInventory().getRevision(), plans);
+      List<Restore.Change> changes = new ArrayList<>();
+      int successCount = 0;
+      for (Plan found : plans) {
+        Plan plan = removeOversizedCandidates(removeDrainedCandidates(found));
+        plan.blockingLinks().forEach(reoptimizer::addBlockingLink);
+        Restore.Change change = processPlan(plan);
+        if (change != null) {
+          changes.add(change);
+          successCount += change.getCandidatesCount() > 0 ? 1 : 0;
+        }
+      }
+      for (ReservationRecord unplanned : records.subList(plans.size(), records.size()).reversed()) {
+        slots.restoreEntry(takenEntries.get(unplanned.slot()));
+      }
+      areSearchesFailing = 2 * successCount <= plans.size();
+      proposeChanges(
+          bookings.getInventory().getRevision(), changes, restorationClass, selectWindow());
       finishBatch();
     }
 
+    /** Returns null if the record is to stay as it is for now. */
+    private Restore.@Nullable Change processPlan(Plan plan) {
+      ReservationRecord record = plan.record();
+      if (restorationClass == RestorationClass.DOWN && !plan.candidates().isEmpty()) {
+        int priority = record.demand().options().priority();
+        closeDownBarrier(priority);
+        if (priority > findLowestAdmittedPriority()) {
+          slots.addSlot(priority, ~record.demand().source(), record.slot());
+          return null;
+        }
+      }
+      return switch (purpose) {
+        case RESTORATION -> createChange(plan);
+        case IMPROVEMENT -> createImprovement(plan);
+        case RETRY -> paceAttempt(plan, createChange(plan));
+        case PROTECTION -> paceAttempt(plan, createStandbyChange(plan));
+      };
+    }
+
+    /**
+     * Lets a record without candidates wait. Returns {@code change}, or null if the leader has
+     * refused the same one recently.
+     */
+    private Restore.@Nullable Change paceAttempt(Plan plan, Restore.@Nullable Change change) {
+      ReservationRecord record = plan.record();
+      ReservationRecord current = state.getRecord(record.slot());
+      if (current == null
+          || current.revision() != record.revision()
+          || pathHealth.selectAction(record).kind() == Kind.EVICT) {
+        return change;
+      }
+      long nowNanos = scheduler.getNanos();
+      boolean isPaced = change != null && (change.getMayPreempt() || !plan.candidates().isEmpty());
+      boolean isRefused =
+          change != null
+              && isPaced
+              && !backoff.tryStartAttempt(change, plan.blockingLinks(), nowNanos);
+      if (isRefused || plan.candidates().isEmpty()) {
+        long backoffNanos =
+            isPaced ? backoff.getRemainingNanos(record.slot(), nowNanos) : Long.MAX_VALUE;
+        failures.addPlan(plan, bookings, topologyVersion, nowNanos, backoffNanos);
+      }
+      return isRefused ? null : change;
+    }
+
     private void finishBatch() {
+      takenEntries.clear();
       records.clear();
       isPlanning = false;
       requestBatches();
@@ -425,17 +607,35 @@ public final class Restorer
   private final class ProposedBatch implements ProposalTracker.Proposer {
     final long proposalNanos = scheduler.getNanos();
     final Int2LongOpenHashMap undecidedRevisionsBySlot = new Int2LongOpenHashMap();
+    final RestorationClass restorationClass;
+    final RestorationWindow window;
+
+    /** Such changes wait for their victims, which says nothing about the load of the log. */
+    final boolean mayPreempt;
+
+    ProposedBatch(RestorationClass restorationClass, RestorationWindow window, boolean mayPreempt) {
+      this.mayPreempt = mayPreempt;
+      this.restorationClass = restorationClass;
+      this.window = window;
+    }
 
     @Override
     public boolean isAwaited(long proposalId) {
       return !undecidedRevisionsBySlot.isEmpty();
     }
 
+    void removeProposal(int slot) {
+      proposalsBySlot.remove(slot);
+      if (!mayPreempt) {
+        window.getCommits().recordEnd(proposalNanos, scheduler.getNanos());
+      }
+    }
+
     /** Searches again, since the links may have changed meanwhile. */
     @Override
     public void onLost() {
       for (int slot : undecidedRevisionsBySlot.keySet().toIntArray()) {
-        proposalsBySlot.remove(slot);
+        removeProposal(slot);
         window.endChange(proposalNanos, /* isCompleted= */ false);
         ReservationRecord record = state.getRecord(slot);
         if (record != null && pathHealth.needsPath(record)) {
@@ -459,7 +659,7 @@ public final class Restorer
         yield reason == DownReason.NONE ? DownReason.NO_PATH : reason;
       }
       case EVICT ->
-          waits.recordFailedSearch(record, nowNanos, window.getLagNanos(record.slot()))
+          waits.recordFailedSearch(record, nowNanos, urgentWindow.getLagNanos(record.slot()))
               ? null
               : DownReason.NO_CAPACITY;
       case RETRY -> {
@@ -507,20 +707,15 @@ public final class Restorer
             route -> !Routes.entersDrain(inventory, plan.record(), List.of(route)));
   }
 
-  private void proposeImprovements(long inventoryRevision, List<Plan> plans) {
-    List<Restore.Change> changes = new ArrayList<>();
-    for (Plan plan : plans) {
-      List<Route> routes = reoptimizer.selectImprovements(plan);
-      DecisionCause cause = routes.isEmpty() ? null : reoptimizer.startMove(plan.record());
-      if (cause != null) {
-        changes.add(
-            startChange(plan.record(), cause)
-                .setChangesStandby(reoptimizer.rejectsStandby(plan.record()))
-                .addAllCandidates(routes)
-                .build());
-      }
-    }
-    proposeChanges(inventoryRevision, changes);
+  private Restore.@Nullable Change createImprovement(Plan plan) {
+    List<Route> routes = reoptimizer.selectImprovements(plan);
+    DecisionCause cause = routes.isEmpty() ? null : reoptimizer.startMove(plan.record());
+    return cause == null
+        ? null
+        : startChange(plan.record(), cause)
+            .setChangesStandby(reoptimizer.rejectsStandby(plan.record()))
+            .addAllCandidates(routes)
+            .build();
   }
 
   private void proposePromotions() {
@@ -536,42 +731,26 @@ public final class Restorer
                 .build());
       }
     }
-    proposeChanges(state.getInventory().getRevision(), changes);
+    proposeChanges(
+        state.getInventory().getRevision(), changes, RestorationClass.BROKEN, urgentWindow);
   }
 
-  private void proposeStandbys(long inventoryRevision, List<Plan> plans) {
-    List<Restore.Change> changes = new ArrayList<>();
-    for (Plan plan : plans) {
-      RestorationAction action = pathHealth.selectAction(plan.record());
-      if (action.cause() == DecisionCause.PROTECTION && plan.candidates().isEmpty()) {
-        protectionRetries.recordFailure(plan.record().slot());
-        if (mayPreemptWhileActive(plan)) {
-          changes.add(
-              startChange(plan.record(), action)
-                  .setChangesStandby(true)
-                  .setMayPreempt(true)
-                  .build());
-        }
-      } else if (action.kind() == Kind.PROTECT && !plan.candidates().isEmpty()) {
-        changes.add(
-            startChange(plan.record(), action)
-                .setChangesStandby(true)
-                .addAllCandidates(plan.candidates())
-                .build());
-      }
+  private Restore.@Nullable Change createStandbyChange(Plan plan) {
+    RestorationAction action = pathHealth.selectAction(plan.record());
+    Restore.Change.Builder change = startChange(plan.record(), action).setChangesStandby(true);
+    if (plan.candidates().isEmpty()) {
+      return action.cause() == DecisionCause.PROTECTION && mayPreemptWhileActive(plan)
+          ? change.setMayPreempt(true).build()
+          : null;
     }
-    proposeChanges(inventoryRevision, changes);
+    return action.kind() == Kind.PROTECT
+        ? change.addAllCandidates(plan.candidates()).build()
+        : null;
   }
 
   /** A leader of release 0.4.0 would mark the record down if the preemption fails. */
   private boolean mayPreemptWhileActive(Plan plan) {
     return plan.mayPreempt() && state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION;
-  }
-
-  private void proposeRestorations(long inventoryRevision, List<Plan> plans) {
-    proposeChanges(
-        inventoryRevision,
-        plans.stream().map(this::createChange).filter(Objects::nonNull).toList());
   }
 
   /** Returns null if the record is to stay as it is for now. */
@@ -626,13 +805,24 @@ public final class Restorer
         : change.setExpectedFirstLink(record.getFirstLink());
   }
 
-  private void proposeChanges(long inventoryRevision, List<Restore.Change> changes) {
-    Lists.partition(changes, BATCH_SIZE).forEach(batch -> proposeBatch(inventoryRevision, batch));
+  private void proposeChanges(
+      long inventoryRevision,
+      List<Restore.Change> changes,
+      RestorationClass restorationClass,
+      RestorationWindow window) {
+    for (boolean mayPreempt : List.of(false, true)) {
+      List<Restore.Change> selected =
+          changes.stream().filter(change -> change.getMayPreempt() == mayPreempt).toList();
+      for (List<Restore.Change> batch : Lists.partition(selected, BATCH_SIZE)) {
+        proposeBatch(
+            inventoryRevision, batch, new ProposedBatch(restorationClass, window, mayPreempt));
+      }
+    }
   }
 
-  private void proposeBatch(long inventoryRevision, List<Restore.Change> changes) {
+  private void proposeBatch(
+      long inventoryRevision, List<Restore.Change> changes, ProposedBatch batch) {
     Restore.Builder restore = Restore.newBuilder().setInventoryRevision(inventoryRevision);
-    ProposedBatch batch = new ProposedBatch();
     for (Restore.Change change : changes) {
       int slot = change.getSlot();
       // Several queues may have searched for the record.
@@ -643,7 +833,12 @@ public final class Restorer
       PathStage.PROPOSED.log(slot);
       batch.undecidedRevisionsBySlot.put(slot, change.getExpectedRevision());
       proposalsBySlot.put(slot, batch);
-      window.startChange(slot);
+      urgentWindow.cancelInstallation(slot);
+      backgroundWindow.cancelInstallation(slot);
+      batch.window.startChange();
+      if (!batch.mayPreempt) {
+        batch.window.getCommits().recordProposal();
+      }
     }
     if (restore.getChangesCount() > 0) {
       log.propose(WorkClass.RESTORATION, Proposal.newBuilder().setRestore(restore), batch);
@@ -665,7 +860,12 @@ public final class Restorer
     if (batch == null || !batch.undecidedRevisionsBySlot.remove(slot, expectedRevision)) {
       return;
     }
-    proposalsBySlot.remove(slot);
+    batch.removeProposal(slot);
+    RestorationWindow window = batch.window;
+    progress.recordDecision(batch.restorationClass, batch.proposalNanos);
+    if (outcome == Outcome.SUPERSEDED || (outcome == Outcome.CONFLICT && !batch.mayPreempt)) {
+      backoff.removeSlot(slot);
+    }
     boolean isMarkedDown = outcome == Outcome.APPLIED && !isMoved;
     // A lack of memory or labels lasts, so only the next scan retries it.
     boolean isExhausted = outcome == Outcome.STATE_FULL || outcome == Outcome.LABELS_EXHAUSTED;
@@ -690,14 +890,27 @@ public final class Restorer
   }
 
   @Override
-  public void onRecordChanged(RecordChange change) {
-    protectionRetries.onRecordChanged(change.getSlot());
-    EncodedRecord after = change.getAfter();
-    if (barrier.containsSlot(change.getSlot()) && !awaitsRestoration(change.getSlot())) {
-      barrier.removeSlot(change.getSlot());
-      requestBatches();
+  public void onSnapshotLoaded() {
+    for (PlanningQueue queue : queues.values()) {
+      queue.failures.releaseHigherPriorities(DemandOptions.LOWEST_PRIORITY + 1, _ -> {});
     }
-    if ((after == null || after.isConfirmed()) && window.onRecordSettled(change.getSlot())) {
+  }
+
+  @Override
+  public void onRecordChanged(RecordChange change) {
+    int slot = change.getSlot();
+    movedRecords.failures.removeSlot(slot);
+    downRecords.failures.removeSlot(slot);
+    unprotectedRecords.failures.removeSlot(slot);
+    backoff.removeSlot(slot);
+    EncodedRecord after = change.getAfter();
+    boolean mayAdmitMore = brokenBarrier.onRecordChanged(slot);
+    mayAdmitMore |= downBarrier.onRecordChanged(slot);
+    if (after == null || after.isConfirmed()) {
+      mayAdmitMore |= urgentWindow.onRecordSettled(slot);
+      mayAdmitMore |= backgroundWindow.onRecordSettled(slot);
+    }
+    if (mayAdmitMore) {
       requestBatches();
     }
   }

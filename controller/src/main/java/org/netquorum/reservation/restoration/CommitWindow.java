@@ -1,0 +1,58 @@
+package org.netquorum.reservation.restoration;
+
+import java.util.function.IntSupplier;
+
+/**
+ * Bounds the undecided changes of one controller by their commit latency. Every replica applies
+ * them in one sequence with the clients' writes, so each undecided change delays those.
+ *
+ * <p>As in FAST TCP, a round trip changes the size to {@code base + size * target / latency}, at
+ * most to its double. The rate thus settles at {@code base / (latency - target)}: it is unlimited
+ * below the target, never zero, and windows share a bottleneck in proportion to their base sizes
+ * (journal/restoration-scheduler.md).
+ */
+final class CommitWindow {
+  /** The undecided changes of all controllers. The leader is serial, and its queue is bounded. */
+  private static final int MAX_CLUSTER_SIZE = 32_768;
+
+  /** A size that was unused for this long says nothing about the capacity. */
+  private static final long IDLE_NANOS = 250_000_000L;
+
+  private final IntSupplier baseSize;
+  private final IntSupplier controllerCount;
+  private final long targetLatencyNanos;
+  private double size;
+  private int undecidedCount;
+  private long lastEndNanos;
+
+  CommitWindow(IntSupplier baseSize, IntSupplier controllerCount, long targetLatencyNanos) {
+    this.baseSize = baseSize;
+    this.controllerCount = controllerCount;
+    this.targetLatencyNanos = targetLatencyNanos;
+  }
+
+  int getFreeCount(long nowNanos) {
+    if (undecidedCount == 0 && nowNanos - lastEndNanos > IDLE_NANOS) {
+      size = 0;
+    }
+    return (int) getSize() - undecidedCount;
+  }
+
+  private double getSize() {
+    return Math.min(
+        Math.max(size, baseSize.getAsInt()), MAX_CLUSTER_SIZE / controllerCount.getAsInt());
+  }
+
+  void recordProposal() {
+    undecidedCount++;
+  }
+
+  /** Ends a change that is decided or lost. */
+  void recordEnd(long proposalNanos, long nowNanos) {
+    undecidedCount--;
+    lastEndNanos = nowNanos;
+    size = getSize();
+    double targetRatio = (double) targetLatencyNanos / Math.max(1, nowNanos - proposalNanos);
+    size += Math.min(1, baseSize.getAsInt() / size + targetRatio - 1);
+  }
+}
