@@ -1,6 +1,7 @@
 package org.netquorum.quorum;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -13,15 +14,17 @@ import java.util.function.IntUnaryOperator;
  */
 public final class VoterSet {
   private final List<int[]> groups;
+  private final BitSet voterIds = new BitSet();
 
   /** {@code outgoingIds} is empty outside joint consensus. Without ids no condition holds. */
   public VoterSet(int[] ids, int[] outgoingIds) {
     groups =
         outgoingIds.length == 0 ? List.of(ids.clone()) : List.of(ids.clone(), outgoingIds.clone());
+    groups.stream().flatMapToInt(Arrays::stream).forEach(voterIds::set);
   }
 
   public boolean contains(int id) {
-    return groups.stream().flatMapToInt(Arrays::stream).anyMatch(voterId -> voterId == id);
+    return voterIds.get(id);
   }
 
   /** Returns whether {@link QuorumRules#isQuorum} holds in each group. */
