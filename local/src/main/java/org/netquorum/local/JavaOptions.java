@@ -14,14 +14,13 @@ record JavaOptions(List<String> controller, List<String> emulator) {
   private static final int SMALL_SWITCH_COUNT = 100;
 
   /**
-   * Enables thread priorities in every process, lowers the JIT compiler, and keeps the highest Java
-   * priorities at nice 0. Lowering needs no privilege, but the JVM would warn that it may.
+   * Enables thread priorities in every process, and keeps the highest Java priorities at nice 0.
+   * Lowering needs no privilege, but the JVM would warn that it may.
    */
   private static final List<String> PRIORITY_OPTIONS =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
           "-XX:-PrintWarnings",
-          "-XX:CompilerThreadPriority=12",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority10_To_OSPriority=0");
 
@@ -56,6 +55,8 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     // collections while the state grows, and the young generation's size bounds the pauses.
     int controllerMebibytes = 160 + switchCount / 64;
     int emulatorMebibytes = 128 + switchCount / 256 + switchCount / emulatorCount / 10;
+    List<String> emulatorOptions = new ArrayList<>(common);
+    emulatorOptions.add("-XX:CompilerThreadPriority=" + ThreadPriorities.COMPILER_NICE_VALUE);
     // Nearly all that an emulator allocates survives as rules, so copying a young generation would
     // delay its echo replies by hundreds of milliseconds (journal/emulator.md).
     Heap emulatorHeap = new Heap(switchCount >= SMALL_SWITCH_COUNT, emulatorMebibytes);
@@ -65,7 +66,7 @@ record JavaOptions(List<String> controller, List<String> emulator) {
             Math.max(2, coreCount / controllerCount),
             new Heap(false, controllerMebibytes),
             overrides),
-        combineOptions(common, 2, emulatorHeap, overrides));
+        combineOptions(emulatorOptions, 2, emulatorHeap, overrides));
   }
 
   /**

@@ -23,6 +23,7 @@ public final class LocalController {
     try {
       Path directory = Path.of(arguments[0]);
       Path configFile = getConfigFile(directory, arguments[1]);
+      ThreadPriorities.lowerOptimizingCompiler();
       Controller.start(configFile, createInterceptor(directory, ConfigFile.read(configFile)));
       ThreadPriorities.maintainPriorities();
     } catch (IOException | RuntimeException failure) {
