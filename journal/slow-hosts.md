@@ -100,8 +100,8 @@ The objection of the first table still holds: this load can move with the switch
 | 64 | Off | 88 | 6,861 | 19 |
 | 64 | On | 74 | 610 | 0 |
 
-With 64 loops the failure detector lost that controller at times, so its roles came and went, and the verdict reached the others only after about 8 s. That run missed the limit of 1.5 times the calm p99. The scenario has 32 loops,
-with which the controller stays alive, as the national ones did.
+With 64 loops the failure detector lost that controller at times, so its roles came and went, and the verdict reached the others only after about 8 s. That run missed the limit of 1.5 times the calm p99. The scenario then got 32 loops,
+with which the controller stays alive, as the national ones did. That weakened the test, and it has 64 again.
 The verdict takes 5 s, so it misses the 3 s that the other slow hosts meet, and the p99 until then was 2.5 s.
 
 Two runs of a sixth of the standard run, which saturate their cores, degraded nobody: no feed was late for five consecutive seconds. Neither the national case nor the logs of the standard run were examined with this change.
