@@ -46,7 +46,7 @@ An upgrade with exactly full tables lost none of 36,000 frames, and resizes and 
 stayed `DOWN`, also after the repair, since their drop rules held the entries. Release 0.3.0 restored them within 3.5 s, and so did this one in 1 s with enough free entries.
 Deleting drop rules for the static rules would restore a part of the reservations, but gives the packets of the others to foreign rules. That was not built; the upgrade has a step instead. The case of the source was ended later, without deleting a rule: see OUTAGE-80-static-rules-block-restoration.md.
 
-## Open: probes that only one end loses (MINOR-50)
+## Probes that only one end loses ([MINOR-50](bugs/MINOR-50-one-end-loses-probes.md), since fixed)
 
 A foreign rule for multicast above priority 60000 takes the probes of the neighbor, but not the returns of the switch's own. Only one end then reports a loss, which justifies no refusal, so a reserve gets `STALE_VIEW` for as long as the rule exists.
 

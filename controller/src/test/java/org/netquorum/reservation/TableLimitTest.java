@@ -3,6 +3,7 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.io.IOException;
 import java.util.List;
@@ -53,6 +54,25 @@ class TableLimitTest {
     assertTrue(message.matches(".*switch \"[bc]\" has max_rules \\d+.*"), message);
     cluster.await(cluster.release("r2"));
     assertEquals("c", reserve("r3"));
+  }
+
+  /** The refusals beyond the limit of running explanations have no figures. */
+  @Test
+  void refusalWithoutFiguresNamesAFullSwitchWhosePathLacksTheBandwidth() {
+    cluster.await(cluster.reserve(1, "bd", "b", "d", 1000));
+    cluster.await(cluster.reserve(1, "ac", "a", "c", 1000));
+    limitRules("b", 0);
+    List<String> messages =
+        IntStream.range(0, 20)
+            .mapToObj(index -> cluster.reserve(1, "r" + index, "a", "d", 1))
+            .toList()
+            .stream()
+            .map(this::assertNoCapacity)
+            .toList();
+    expectFailure(
+        "MINOR-61",
+        "\"b\" has max_rules",
+        () -> messages.forEach(message -> assertFalse(message.contains("max_rules"), message)));
   }
 
   @Test

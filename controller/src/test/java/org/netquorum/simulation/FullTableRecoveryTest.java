@@ -188,12 +188,17 @@ class FullTableRecoveryTest {
   private void upgradeWithFullTable(String id) {
     var tables = getSwitch(id).getTables();
     restartControllers(() -> {
-      tables.listAllRules().stream()
-          .filter(SwitchTables::isStaticRule)
-          .forEach(rule -> tables.loseRule(rule.getKey()));
+      deleteStaticRules(id);
       tables.putRule(Pipeline.createMplsDropRule(39_999));
       shrinkTable(id, 0);
     });
+  }
+
+  private void deleteStaticRules(String id) {
+    var tables = getSwitch(id).getTables();
+    tables.listAllRules().stream()
+        .filter(SwitchTables::isStaticRule)
+        .forEach(rule -> tables.loseRule(rule.getKey()));
   }
 
   private void restartControllers(Runnable whileStopped) {
@@ -280,6 +285,43 @@ class FullTableRecoveryTest {
     assertEquals(
         List.of(Pipeline.createMplsDropRule(39_999)),
         tables.listAllRules().stream().filter(SwitchTables::isStaticRule).toList());
+  }
+
+  /** Release 0.3.0 wrote no drop rule on a switch without foreign rules. */
+  @Test
+  void fullSourceWithoutADropRuleRestoresNothing() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(3);
+    restartControllers(() -> {
+      deleteStaticRules("a");
+      shrinkTable("a", 0);
+    });
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(22_000);
+    expectFailure("OUTAGE-480", "but was: <COMMITTED>", this::assertAllDeliverThroughY);
+  }
+
+  @Test
+  void restoredPathsWithRulesOfTheFirstReleaseAlternateWithDown() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(3);
+    var tables = getSwitch("a").getTables();
+    restartControllers(() -> {
+      deleteStaticRules("a");
+      for (var rule : tables.listAllRules()) {
+        tables.loseRule(rule.getKey());
+        tables.putRule(TestRules.toLegacyRule(rule));
+      }
+      shrinkTable("a", 1);
+    });
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(20_000);
+    List<Reservation> restored = readReservations();
+    deployment.getEvents().runFor(20_000);
+    expectFailure(
+        "OUTAGE-481",
+        "keep changing",
+        () -> assertEquals(restored, readReservations(), "the reservations keep changing"));
   }
 
   @Test

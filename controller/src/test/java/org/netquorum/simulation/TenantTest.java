@@ -2,6 +2,7 @@ package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -331,6 +332,22 @@ class TenantTest extends ThreeRouteFixture {
         "belong to that tenant",
         ReservationServiceGrpc.getReleaseMethod(),
         request.toBuilder().setRequestId(8).build());
+  }
+
+  @Test
+  void defaultTenantLearnsOfAnOperatorsReleaseByGuessingItsRequest() {
+    reserve(createRequest("red:r", 1, 9000));
+    ReleaseRequest request = ReleaseRequest.newBuilder().setId("red:r").setRequestId(7).build();
+    call(ReservationServiceGrpc.getReleaseMethod(), request);
+    useTenant(Grant.DEFAULT_TENANT);
+    var guess =
+        deployment
+            .startCall(2, ReservationServiceGrpc.getReleaseMethod(), request)
+            .awaitCompletion();
+    expectFailure(
+        "MINOR-346",
+        "but was: <REASON_UNSPECIFIED>",
+        () -> assertEquals(Reason.PERMISSION_DENIED, guess.getReason()));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.HashMap;
 import java.util.List;
@@ -283,6 +284,25 @@ class RevalidationEvidenceTest {
     source.tables.executeMessage(new DeleteRule(sentinels.get(1).getKey()));
     fixture.events.runFor(6000);
     assertEquals(QUIET_COUNT, listSentinels(source).size());
+  }
+
+  @Test
+  void repeatedDeletionOfTheSentinelsBlocksConfirmationsWithoutAReport() {
+    int slot = -1;
+    for (int round = 0; round < 30; round++) {
+      listSentinels(source)
+          .forEach(rule -> source.tables.executeMessage(new DeleteRule(rule.getKey())));
+      fixture.events.runFor(500);
+      slot = round == 0 ? fixture.reserve(null, 1, 0, 1) : slot;
+    }
+    boolean isConfirmedOrReported =
+        isConfirmed(slot) || !fixture.getController(1).conditions.isEmpty();
+    expectFailure(
+        "MINOR-60",
+        "no problem",
+        () ->
+            assertTrue(isConfirmedOrReported, "unconfirmed after 14 s, and no problem is listed"));
+    awaitInstallation(slot);
   }
 
   @Test

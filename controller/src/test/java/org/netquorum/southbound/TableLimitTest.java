@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.model.TableKind.NO_LIMIT;
 
 import java.util.ArrayList;
@@ -189,6 +190,29 @@ class TableLimitTest {
     fixture.events.runFor(5000);
     assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, kind));
     fixture.invariants.checkConverged();
+  }
+
+  @Test
+  void learnedLimitOutlastsAProbeThatWaitedForTheSwitch() {
+    limitTable(TableKind.RULES, 5);
+    List<Integer> slots = reservePaths(TableKind.RULES, 6);
+    fixture.events.runFor(500);
+    fixture.deactivate(slots.getLast(), Phase.RELEASED);
+    fixture.events.runFor(2000);
+    // The next probe waits behind deletions, so the switch accepts it without exceeding the limit.
+    target.prioritizesEchoes = true;
+    target.nanosPerCommand = 700_000_000;
+    slots.subList(0, 4).forEach(slot -> fixture.deactivate(slot, Phase.RELEASED));
+    limitTable(TableKind.RULES, 1000);
+    fixture.events.runFor(3000);
+    target.nanosPerCommand = 0;
+    fixture.events.runFor(15_000);
+    expectFailure(
+        "MINOR-500",
+        "but was: <" + countEntries(TableKind.RULES, 5) + ">",
+        () -> assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES)));
+    fixture.events.runFor(60_000);
+    assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES));
   }
 
   @ParameterizedTest

@@ -185,6 +185,19 @@ class UnknownLabelTest {
     assertTrue(target.tables.listAllRules().contains(PIPELINE.createHandoffRule()));
   }
 
+  /** OpenFlow leaves the choice between rules of equal priority to the switch. */
+  @Test
+  void newForeignRuleOfPriorityZeroCompetesWithTheHandoffRuleUntilAnAudit() {
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    target.foreignRules.add(createForeignRule(0, 0, 0, FlowMatch.ANY.withInPort(ACCESS_PORT)));
+    expectFailure(
+        "MINOR-51",
+        "misses the foreign rule",
+        () -> assertTrue(reachesForeignRule(ACCESS_PORT, 0), "the packet misses the foreign rule"));
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(reachesForeignRule(ACCESS_PORT, 0));
+  }
+
   @Test
   void handoffRuleDoesNotOverwriteARuleThatIsAddedAfterTheListing() {
     restartWithRules();

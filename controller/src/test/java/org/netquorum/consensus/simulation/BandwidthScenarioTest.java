@@ -3,9 +3,11 @@ package org.netquorum.consensus.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +121,23 @@ class BandwidthScenarioTest {
     assertTrue(completedCount > 800, "the majority lost throughput");
     scenario.runFor(1_000);
     assertEquals(scenario.write(1), scenario.read(3));
+  }
+
+  @Test
+  void regionWithTheSmallerShareOfASaturatedUplinkFallsBehind() {
+    Scenario scenario = createScenario(9);
+    for (int id = 2; id <= 9; id++) {
+      scenario.network.limitConnection(1, id, id <= 6 ? 4 : 1);
+    }
+    assertTrue(runLoad(scenario, 5, 20_000) > 800, "the majority lost throughput");
+    expectFailure(
+        "OUTAGE-1",
+        "fell behind",
+        () ->
+            assertTrue(
+                IntStream.rangeClosed(7, 9)
+                    .anyMatch(id -> scenario.getController(id).getLog().isReady()),
+                "the third region fell behind"));
   }
 
   @Test
