@@ -12,7 +12,7 @@ import java.util.ArrayDeque;
  */
 public final class TimeSlicedExecutor {
   private static final long MIN_SLICE_NANOS = 1_000_000;
-  private static final long MAX_SLICE_NANOS = 25_000_000;
+  private static final long MAX_SLICE_NANOS = 100_000_000;
 
   private final Scheduler scheduler;
   private final ArrayDeque<Runnable> foregroundTasks = new ArrayDeque<>();

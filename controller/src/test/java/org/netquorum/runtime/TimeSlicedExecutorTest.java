@@ -71,7 +71,7 @@ class TimeSlicedExecutorTest {
   @Test
   void sliceAfterAPauseOfTheThreadIsBounded() {
     pollNanos = 10_000_000_000L;
-    List.of("a", "b", "c", "d").forEach(name -> submitTask(name, false, 20_000));
+    List.of("a", "b", "c", "d").forEach(name -> submitTask(name, false, 80_000));
     runLoop();
     assertEquals(List.of("a", "poll", "b", "c", "poll", "d"), events);
   }
