@@ -24,8 +24,11 @@ final class PortProber extends ProbeScheduler.Task {
   /** The time after each attempt of a stage. A return counts until the stage ends. */
   private static final List<Integer> TIMEOUTS_MILLIS = List.of(250, 250, 500, 1000, 1000);
 
-  private static final int MIN_PERIOD_MILLIS = 40_000;
-  private static final int MAX_PERIOD_MILLIS = 55_000;
+  private static final int PERIOD_MILLIS = 50_000;
+  private static final int MIN_PAUSE_MILLIS = 1000;
+
+  /** This many consecutive ports of a switch have the same phase, so their probes share a write. */
+  private static final int PORTS_PER_PHASE = 16;
 
   /**
    * A new owner checks a verified link after a delay in this range, when its takeover is complete.
@@ -33,7 +36,7 @@ final class PortProber extends ProbeScheduler.Task {
    */
   private static final int MIN_INHERITED_DELAY_MILLIS = 1000;
 
-  private static final int MAX_INHERITED_DELAY_MILLIS = 5000;
+  private static final int MAX_INHERITED_DELAY_MILLIS = 9000;
 
   /** An older result is checked at once, since a cable may have been moved unnoticed. */
   private static final long MAX_INHERITED_AGE_NANOS = 5000 * MILLISECOND_NANOS;
@@ -42,11 +45,6 @@ final class PortProber extends ProbeScheduler.Task {
   private static final long FAR_SWITCH_TIMEOUT_NANOS = 5000 * MILLISECOND_NANOS;
 
   private static final int ANSWER_POLL_MILLIS = 100;
-
-  /**
-   * Ports that start together repeat from this time on, which gives the rate of the mean period.
-   */
-  private static final int MIN_FIRST_PERIOD_MILLIS = 10_000;
 
   private static final int FAULT_PERIOD_MILLIS = 2000;
   private static final int MIN_POLL_MILLIS = 20;
@@ -73,6 +71,7 @@ final class PortProber extends ProbeScheduler.Task {
   private final SwitchProber.Connection connection;
   private final int link;
   private final int port;
+  private final int switchIndex;
   private final int farSwitchIndex;
   private final PortStamp expectedStamp;
   private ProbeResult result;
@@ -105,8 +104,6 @@ final class PortProber extends ProbeScheduler.Task {
   /** Whether a previous owner has measured the largest MTU, which the second round repeats. */
   private boolean hasInheritedMaxMtu;
 
-  private int minPeriodMillis = MIN_FIRST_PERIOD_MILLIS;
-
   /** Whether the right switch has returned a probe of this round from a port without a link. */
   private boolean returnedUnlinked;
 
@@ -119,6 +116,7 @@ final class PortProber extends ProbeScheduler.Task {
     connection = parent.getConnection();
     this.link = link;
     port = inventory.getSourcePort(link);
+    switchIndex = inventory.getSource(link);
     farSwitchIndex = inventory.getTarget(link);
     expectedStamp = PortStamp.ofSource(inventory, link ^ 1);
     result = probes.getResult(link);
@@ -149,7 +147,6 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   void start(boolean isUp) {
-    int switchIndex = probes.inventory.get().getSource(link);
     if (isUp
         && result.state() == State.VERIFIED
         && probes.observer.isVerifiedSince(
@@ -460,8 +457,10 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void finishVerifiedRound() {
-    finishRound(selectDelayMillis(nonce + link, minPeriodMillis, MAX_PERIOD_MILLIS));
-    minPeriodMillis = MIN_PERIOD_MILLIS;
+    long phaseGroup = ((long) switchIndex << Integer.SIZE) + Integer.toUnsignedLong(port) / PORTS_PER_PHASE;
+    long earliestMillis = probes.scheduler.getNanos() / MILLISECOND_NANOS + MIN_PAUSE_MILLIS;
+    int phaseMillis = selectDelayMillis(phaseGroup, 0, PERIOD_MILLIS);
+    finishRound(MIN_PAUSE_MILLIS + Math.floorMod(phaseMillis - earliestMillis, PERIOD_MILLIS));
   }
 
   private static int selectDelayMillis(long seed, int minMillis, int maxMillis) {

@@ -147,7 +147,10 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     events.runFor(900);
     assertEquals(List.of(), sentFrames);
 
-    events.runFor(5000);
+    for (int millis = 900; millis < 9000 && sentFrames.isEmpty(); millis += 100) {
+      events.runFor(100);
+    }
+    events.runFor(500);
     assertEquals(LINK_COUNT, sentFrames.size());
     assertTrue(sentFrames.stream().allMatch(frame -> frame.mtuBytes() == 0));
     events.runFor(60_000);
