@@ -318,7 +318,7 @@ public final class NetworkView implements WeakQuorums {
   }
 
   private void flushChanges() {
-    publisher.advanceWatermark();
+    publisher.publishPendingReports();
     flushPending = false;
     if (exchange.sendChanges()) {
       flushedNanos = clock.getNanos();

@@ -135,6 +135,25 @@ class EventStormTest {
   }
 
   @Test
+  void flapsOfDampedLinksAddNoMessageWithinARegionAndDelayNoOtherEvent() {
+    SimulatedViews cluster = new SimulatedViews(1, 1, 6, 20);
+    SimulatedNetwork network = cluster.network;
+    network.runMillis(1000);
+    long startCount = network.messageCount;
+    network.runMillis(1000);
+    long idleMessageCount = network.messageCount - startCount;
+    network.repeatEvent(MILLISECOND, () -> cluster.toggleLink(1 + network.random.nextInt(100)));
+    network.runMillis(3000);
+
+    startCount = network.messageCount;
+    network.runMillis(1000);
+    assertEquals(idleMessageCount, network.messageCount - startCount, 0.02 * idleMessageCount);
+    cluster.toggleLink(0);
+    network.runMillis(3);
+    assertTrue(isVisibleEverywhere(cluster, 0));
+  }
+
+  @Test
   void onlyPortChangesCountAsEvents() {
     SimulatedViews cluster = new SimulatedViews(1, 2, 3, 10);
     cluster.network.runMillis(1000);

@@ -457,7 +457,8 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void finishVerifiedRound() {
-    long phaseGroup = ((long) switchIndex << Integer.SIZE) + Integer.toUnsignedLong(port) / PORTS_PER_PHASE;
+    long phaseGroup =
+        ((long) switchIndex << Integer.SIZE) + Integer.toUnsignedLong(port) / PORTS_PER_PHASE;
     long earliestMillis = probes.scheduler.getNanos() / MILLISECOND_NANOS + MIN_PAUSE_MILLIS;
     int phaseMillis = selectDelayMillis(phaseGroup, 0, PERIOD_MILLIS);
     finishRound(MIN_PAUSE_MILLIS + Math.floorMod(phaseMillis - earliestMillis, PERIOD_MILLIS));

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.session;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,9 +230,12 @@ public final class OwnedSwitches {
     long nowNanos = context.scheduler().getNanos();
     Inventory inventory = context.inventory().get();
     int count = 0;
-    for (OwnedSwitch owned : switches.values()) {
+    for (var entry : Int2ObjectMaps.fastIterable(switches)) {
+      // Unlike the switch's own index, the key causes no cache miss.
+      int switchIndex = entry.getIntKey();
+      OwnedSwitch owned = entry.getValue();
       owned.tick(nowNanos);
-      count += owned.isReconciled() && !inventory.isSwitchRemoved(owned.getIndex()) ? 1 : 0;
+      count += owned.isReconciled() && !inventory.isSwitchRemoved(switchIndex) ? 1 : 0;
     }
     reconciledCount = count;
   }

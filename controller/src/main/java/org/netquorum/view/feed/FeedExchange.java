@@ -49,6 +49,9 @@ public final class FeedExchange {
     long resynchronizedTick = ViewClock.NEVER;
     boolean cursorsSent;
 
+    /** The store's count at the last message. */
+    long urgentReportCount;
+
     boolean hasSubscriber() {
       return incoming != Subscription.NONE || !requestedOwnerIds.isEmpty();
     }
@@ -121,12 +124,19 @@ public final class FeedExchange {
     });
   }
 
-  /** Returns whether any peer lacked a change. */
+  /**
+   * Returns whether any peer was sent a change. Within a region, the flaps of damped ports wait for
+   * the next heartbeat.
+   */
   public boolean sendChanges() {
     boolean sent = false;
     for (Map.Entry<Integer, Route> entry : routes.entrySet()) {
-      if (store.hasChanges(entry.getKey(), getFeedFilter(entry.getValue()))) {
-        sendFeeds(entry.getKey(), entry.getValue());
+      int peerId = entry.getKey();
+      Route route = entry.getValue();
+      if ((route.urgentReportCount != store.getUrgentReportCount()
+              || !peers.isInLocalRegion(peerId))
+          && store.hasChanges(peerId, getFeedFilter(route))) {
+        sendFeeds(peerId, route);
         sent = true;
       }
     }
@@ -201,6 +211,7 @@ public final class FeedExchange {
       route.cursorsSent = true;
     }
     store.addDeltas(message, peerId, getFeedFilter(route));
+    route.urgentReportCount = store.getUrgentReportCount();
     route.sentNanos = clock.getNanos();
     peers.send(peerId, message);
   }

@@ -62,6 +62,11 @@ public final class FeedStore {
     return reportCount;
   }
 
+  /** As {@link #getReportCount}, without the flaps of damped ports, which searches avoid anyway. */
+  public long getUrgentReportCount() {
+    return reportCount - table.getDampedReportCount();
+  }
+
   /** Publishes a report of this controller under the next sequence. */
   public void publishReport(SwitchReport.Builder report) {
     applyReport(localFeed, Report.encode(report.setSequence(advanceLocalSequence()).build()));

@@ -121,6 +121,7 @@ public final class TopologyTable implements LinkStateTable {
   private volatile long oldestVerifiedNanos;
   private volatile LiveWatermarks liveWatermarks = LiveWatermarks.of(List.of());
   private long portEventCount;
+  private long dampedReportCount;
 
   @SuppressWarnings("unused") // Keeps the compiler from removing the loads.
   private int prefetchedSum;
@@ -273,6 +274,11 @@ public final class TopologyTable implements LinkStateTable {
 
   public long getPortEventCount() {
     return portEventCount;
+  }
+
+  /** Returns the number of reports that changed only ports that were and remain damped. */
+  long getDampedReportCount() {
+    return dampedReportCount;
   }
 
   /** Returns the age of the oldest value that is not marked stale. Any thread. */
@@ -550,12 +556,14 @@ public final class TopologyTable implements LinkStateTable {
   /** In a storm nearly every report changes one port; the other links are not touched. */
   private void applyPortChanges(Entry entry, Report report) {
     int[] links = getLinks(report.switchIndex);
+    int commonFlags = -1;
     for (int position = 0; position < report.portCount; position++) {
       byte previous = entry.ports[position];
       byte flags = report.getPortFlags(position);
       ProbeResult probeResult = report.getProbeResult(position);
       if (flags != previous || !probeResult.equals(entry.probeResults[position])) {
         portEventCount += (flags ^ previous) & PortFlags.DOWN;
+        commonFlags &= flags & previous & PortFlags.DAMPED;
         entry.ports[position] = flags;
         entry.probeResults[position] = probeResult;
         if (position < links.length) {
@@ -564,6 +572,7 @@ public final class TopologyTable implements LinkStateTable {
         }
       }
     }
+    dampedReportCount += commonFlags == PortFlags.DAMPED ? 1 : 0;
   }
 
   private void updateLinks(int switchIndex) {

@@ -304,10 +304,15 @@ public final class FeedPublisher implements SwitchObserver {
     }
   }
 
-  /** Moves the watermark to the oldest verification, after excluding the switches that are late. */
-  public void advanceWatermark() {
+  /** Publishes the details and probe results that have changed since the last call. */
+  public void publishPendingReports() {
     publishDirtyDetails();
     publishProbeResults();
+  }
+
+  /** Moves the watermark to the oldest verification, after excluding the switches that are late. */
+  public void advanceWatermark() {
+    publishPendingReports();
     long nowNanos = clock.getNanos();
     long watermarkNanos = nowNanos - MINIMUM_AGE_NANOS;
     long exclusionAgeNanos = EXCLUSION_AGE_NANOS;
@@ -415,7 +420,10 @@ public final class FeedPublisher implements SwitchObserver {
 
   private void publishReport(OwnedSwitch owned) {
     reprobedSwitches.remove(owned.index);
+    long urgentReportCount = store.getUrgentReportCount();
     store.publishReport(owned.createReport(table, probeResults));
-    changeListener.run();
+    if (store.getUrgentReportCount() != urgentReportCount) {
+      changeListener.run();
+    }
   }
 }
