@@ -60,6 +60,9 @@ final class ProcessEnvironment implements ControllerEnvironment {
     for (ControllerThread thread : ControllerThread.values()) {
       schedulers.put(thread, new EventLoopScheduler(getThreadName(thread)));
     }
+    // The timers of the other threads affect ages and leases.
+    getScheduler(ControllerThread.STATE).alignTimers();
+    getScheduler(ControllerThread.ADMISSION).alignTimers();
     for (WorkerPool pool : WorkerPool.values()) {
       pools.put(pool, createPool(pool));
     }

@@ -21,9 +21,13 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
   /** EX_SOFTWARE of sysexits.h. */
   private static final int HALT_STATUS = 70;
 
+  private static final long TIMER_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final long startNanos = System.nanoTime();
   private final EventLoopGroup group;
   private final EventLoop eventLoop;
   private final Consumer<Throwable> failureHandler;
+  private volatile boolean alignsTimers;
 
   public EventLoopScheduler(String threadName) {
     this(threadName, EventLoopScheduler::haltProcess);
@@ -69,6 +73,32 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     } catch (RejectedExecutionException e) {
       LOGGER.debug("timer discarded: the event loop is shut down", e);
     }
+  }
+
+  /**
+   * Shifts each run of a repeated task by up to 5 ms, so that they share 100 wake-ups a second. A
+   * wake-up costs more than most of those tasks (journal/write-cost.md).
+   */
+  public void alignTimers() {
+    alignsTimers = true;
+  }
+
+  @Override
+  public void repeat(long periodNanos, Runnable task) {
+    schedule(
+        alignsTimers ? alignDelayNanos(System.nanoTime() - startNanos, periodNanos) : periodNanos,
+        () -> {
+          task.run();
+          repeat(periodNanos, task);
+        });
+  }
+
+  /** Returns the delay to the grid point that is nearest to the end of {@code periodNanos}. */
+  static long alignDelayNanos(long nowNanos, long periodNanos) {
+    long latestNanos = periodNanos + TIMER_GRID_NANOS / 2;
+    return periodNanos < TIMER_GRID_NANOS
+        ? periodNanos
+        : latestNanos - (nowNanos + latestNanos) % TIMER_GRID_NANOS;
   }
 
   /** Runs {@code task} now. For channel handlers, whose exceptions Netty would only log. */
