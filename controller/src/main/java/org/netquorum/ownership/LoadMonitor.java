@@ -31,6 +31,12 @@ final class LoadMonitor {
   private static final int SURPLUS_DIVISOR = 4;
   private static final long OVERLOAD_HOLD_NANOS = 5_000_000_000L;
 
+  /**
+   * The highest average of about this time counts. When controllers return, all others exceed the
+   * new average until the switches have moved back.
+   */
+  private static final long AVERAGE_HOLD_NANOS = 120_000_000_000L;
+
   private final ReplicatedLog log;
   private final OwnerTable owners;
   private final BitSet ownedSwitches = new BitSet();
@@ -59,6 +65,9 @@ final class LoadMonitor {
   private long lateCommitsEndNanos = Long.MIN_VALUE;
   private long largeTakeoverEndNanos = Long.MIN_VALUE;
   private long overloadEndNanos = Long.MIN_VALUE;
+
+  private int maxAverageCount;
+  private long maxAverageEndNanos = Long.MIN_VALUE;
 
   LoadMonitor(ReplicatedLog log, OwnerTable owners) {
     this.log = log;
@@ -116,7 +125,13 @@ final class LoadMonitor {
       applyingEndNanos = nowNanos + SIGNAL_HOLD_NANOS;
     }
     boolean feedLate = isFeedLate.getAsBoolean();
-    if (servedCount - averageCount < Math.max(MIN_SURPLUS_COUNT, averageCount / SURPLUS_DIVISOR)) {
+    // Without a leader it may see no peers, and then has no meaningful average.
+    if (log.isReady() && (averageCount >= maxAverageCount || nowNanos >= maxAverageEndNanos)) {
+      maxAverageCount = averageCount;
+      maxAverageEndNanos = nowNanos + AVERAGE_HOLD_NANOS;
+    }
+    if (servedCount - maxAverageCount
+        < Math.max(MIN_SURPLUS_COUNT, maxAverageCount / SURPLUS_DIVISOR)) {
       overloadEndNanos = Long.MIN_VALUE;
     } else if (feedLate) {
       overloadEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;

@@ -372,15 +372,32 @@ class OwnershipManagerTest {
     listSwitches().limit(150).forEach(index -> connectSwitch(index, List.of(leader.getId())));
     advanceMillis(3_000);
     assertEquals(leader, getLeader());
-    for (int period = 0; period < 4; period++) {
-      leader.getThread(ControllerThread.SWITCH).pause();
-      advanceMillis(450);
-      leader.getThread(ControllerThread.SWITCH).resume();
-      advanceMillis(50);
-    }
-    advanceMillis(500);
+    delayFeed(leader);
     assertNotEquals(leader, getLeader());
     assertTrue(leader.isReady());
+  }
+
+  @Test
+  void leaderKeepsItsRoleIfItsSurplusComesFromTheReturnOfOtherControllers() {
+    startCluster(LARGE_SWITCH_COUNT);
+    ControllerHost leader = getLeader();
+    List<ControllerHost> returning = listFollowers().subList(0, 4);
+    returning.forEach(ControllerHost::killProcess);
+    int[] indexes = listSwitches().filter(index -> !getOwner(index).equals(leader)).toArray();
+    List<Integer> otherIds =
+        listFollowers().subList(4, 8).stream().map(ControllerHost::getId).toList();
+    listSwitches()
+        .filter(index -> getOwner(index).equals(leader))
+        .forEach(index -> connectSwitch(index, List.of(leader.getId())));
+    for (int count = 0; count < indexes.length; count++) {
+      connectSwitch(indexes[count], count < 80 ? List.of(leader.getId()) : otherIds);
+    }
+    advanceMillis(3_000);
+    assertTrue(countOwnedSwitches(leader) >= 170);
+    returning.forEach(ControllerHost::startProcess);
+    advanceMillis(2_000);
+    delayFeed(leader);
+    assertEquals(leader, getLeader());
   }
 
   @Test
@@ -471,6 +488,16 @@ class OwnershipManagerTest {
         batchSizes.add(changed.length);
       }
     });
+  }
+
+  private void delayFeed(ControllerHost host) {
+    for (int period = 0; period < 4; period++) {
+      host.getThread(ControllerThread.SWITCH).pause();
+      advanceMillis(450);
+      host.getThread(ControllerThread.SWITCH).resume();
+      advanceMillis(50);
+    }
+    advanceMillis(500);
   }
 
   private void advanceMillis(long millis) {
