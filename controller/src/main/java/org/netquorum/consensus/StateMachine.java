@@ -20,6 +20,12 @@ public interface StateMachine {
    */
   default void skipLostIdentifiers(long index, long timeMicros) {}
 
+  /**
+   * Applies the entry that decides a membership change, from cluster version 5 on. Images of the
+   * earlier members can still elect a leader among themselves, and issue identifiers.
+   */
+  default void applyMembershipChange() {}
+
   /** Captures the current state without serializing it. */
   Snapshot captureSnapshot();
 

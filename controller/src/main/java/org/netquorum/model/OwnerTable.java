@@ -25,6 +25,11 @@ public interface OwnerTable {
     return latest;
   }
 
+  /** Returns a value that every future epoch exceeds. State thread only. */
+  default long getEpochLowerBound() {
+    return 0;
+  }
+
   /**
    * Returns the lowest meter id that owners use. It is constant from before the first owner is
    * applied. Callable from any thread.

@@ -99,6 +99,9 @@ public final class OwnershipManager implements ConnectionListener {
             }
           });
       scheduler.repeat(TICK_NANOS, this::onTick);
+      EpochRenewer renewer = new EpochRenewer(log, owners, reservations);
+      scheduler.repeat(
+          EpochRenewer.INTERVAL_NANOS, () -> renewer.renewEpochs(loadMonitor.getLoad()));
     });
   }
 

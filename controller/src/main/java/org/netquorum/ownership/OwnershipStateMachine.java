@@ -37,6 +37,9 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnershipStateMachine.class);
   private static final int MAX_SWITCH_COUNT = 1 << 24;
 
+  /** More owner changes than a fork makes, and only a second of the clock that a restore reads. */
+  private static final long MEMBERSHIP_EPOCH_MARGIN = 1 << 20;
+
   private final List<Consumer<int[]>> listeners = new ArrayList<>();
   private final TokenStateMachine tokens = new TokenStateMachine();
   private volatile AtomicReferenceArray<Owner> owners = new AtomicReferenceArray<>(0);
@@ -73,6 +76,11 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
   /** Returns a bound on every epoch that this cluster, or the one it was restored from, used. */
   public long getMaxEpoch() {
     return Arrays.stream(copyOwners(0)).mapToLong(Owner::epoch).reduce(epochLowerBound, Math::max);
+  }
+
+  @Override
+  public long getEpochLowerBound() {
+    return epochLowerBound;
   }
 
   public TokenStateMachine getTokens() {
@@ -143,6 +151,12 @@ public final class OwnershipStateMachine implements StateMachine, OwnerTable {
           switchIndex, new Owner(owner.controllerId(), /* incarnation= */ 0, owner.epoch(), index));
     }
     notifyListeners(assigned);
+  }
+
+  /** The owners stay, and {@link EpochRenewer} raises their epochs above the new bound. */
+  @Override
+  public void applyMembershipChange() {
+    epochLowerBound = getMaxEpoch() + MEMBERSHIP_EPOCH_MARGIN;
   }
 
   @Override

@@ -74,6 +74,10 @@ abstract class ThreeRouteFixture {
       simulatedSwitch.dialPeriodically();
     }
     deployment.getEvents().runFor(5_000);
+    observeLosses();
+  }
+
+  void observeLosses() {
     deployment.addObserver(
         new DeploymentObserver() {
           @Override

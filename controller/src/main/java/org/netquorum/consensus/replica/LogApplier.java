@@ -16,6 +16,7 @@ import org.netquorum.consensus.log.SnapshotInfo;
 import org.netquorum.consensus.log.WireCodec;
 import org.netquorum.consensus.wire.Command;
 import org.netquorum.consensus.wire.EntryPayload;
+import org.netquorum.model.VersionRange;
 
 /** Applies committed entries and runs the actions that wait for visibility. State thread only. */
 public final class LogApplier {
@@ -96,6 +97,12 @@ public final class LogApplier {
     if (payload.hasCommand()) {
       Command command = payload.getCommand();
       machines.get(command.getStateClass()).apply(appliedIndex, command.getBody());
+    }
+    // A joint configuration can be repeated, but only its first entry has its own index.
+    if (payload.getConfiguration().getMembershipIndex() == appliedIndex
+        && payload.getConfiguration().getOutgoingMembersCount() > 0
+        && payload.getConfiguration().getClusterVersion() >= VersionRange.SECOND_VERSION) {
+      machines.forEach(StateMachine::applyMembershipChange);
     }
     if (payload.hasVersionChange()) {
       clusterVersion = payload.getVersionChange().getNewVersion();
