@@ -96,6 +96,10 @@ public final class FakeController
   final Set<Integer> unlistedSwitches = new HashSet<>();
   final Map<Integer, int[]> listedLostLabels = new HashMap<>();
 
+  /** The switches whose listings were compared with their expected rules, in that order. */
+  final List<Integer> attachedSwitches = new ArrayList<>();
+
+  int recordScanCount;
   boolean failsReservationReads;
   boolean pollsLoad;
   final Map<Integer, PortCounters> lastCountersBySwitch = new HashMap<>();
@@ -439,6 +443,7 @@ public final class FakeController
 
   @Override
   public ReservationIndex getIndex() {
+    recordScanCount++;
     ReservationIndex index = new ReservationIndex();
     copyRecords()
         .forEach(
@@ -501,6 +506,11 @@ public final class FakeController
             .sorted()
             .toArray();
     observations.add("ports " + switchIndex + " epoch " + epoch + " " + Arrays.toString(upPorts));
+  }
+
+  @Override
+  public void onOverridingRulesListed(int switchIndex, ByteString encodedRules) {
+    attachedSwitches.add(switchIndex);
   }
 
   @Override
