@@ -86,6 +86,18 @@ class MassPreemptionTest {
   }
 
   @Test
+  void noReplicaSeesTheBandwidthOfAVictimAsFree() {
+    startWithFullDetour(4);
+    reservePaths("gold", 4, "cb", 1, 0);
+    cluster.setLinkState(0, LinkState.DOWN);
+    for (int step = 0; step < 500; step++) {
+      cluster.advanceMillis(1);
+      assertEquals(4, cluster.getBookedMbps(2));
+    }
+    assertEquals(4, cluster.getBookedMbps(1));
+  }
+
+  @Test
   void holdLastsWhileEarlierWinnersAreServed() {
     startWithFullDetour(4);
     reservePaths("gold", 4, "cb", 1, 0);

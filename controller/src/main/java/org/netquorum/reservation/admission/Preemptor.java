@@ -48,8 +48,8 @@ final class Preemptor {
 
   private static final long POLL_PERIOD_NANOS = 5_000_000L;
 
-  /** A poll visits each hold, so this keeps the polls to a fraction of the thread. */
-  private static final long POLL_PERIOD_NANOS_PER_HOLD = 5_000L;
+  /** Keeps the visits of all holds to a fraction of the thread. */
+  private static final long VISIT_INTERVAL_NANOS_PER_HOLD = 5_000L;
 
   /** Bounds the time for which evictions keep the thread from other proposals. */
   private static final int VICTIMS_PER_POLL = 1024;
@@ -115,6 +115,7 @@ final class Preemptor {
   private final Map<String, Hold> holdsById = new HashMap<>();
   private List<Hold> holds = new ArrayList<>();
   private int deferredCount;
+  private long nextEarlyVisitNanos;
   private boolean isPollScheduled;
   private boolean isIndexExpiryScheduled;
 
@@ -133,6 +134,7 @@ final class Preemptor {
     this.scheduler = scheduler;
     this.searches = searches;
     state = log.getState();
+    nextEarlyVisitNanos = scheduler.getNanos();
     planner = new PreemptionPlanner(log, searches.getPathSearch(), switchStates);
   }
 
@@ -322,7 +324,7 @@ final class Preemptor {
     if (!isPollScheduled) {
       isPollScheduled = true;
       scheduler.schedule(
-          Math.max(POLL_PERIOD_NANOS, POLL_PERIOD_NANOS_PER_HOLD * holds.size()), this::pollHolds);
+          Math.max(POLL_PERIOD_NANOS, VISIT_INTERVAL_NANOS_PER_HOLD * holds.size()), this::pollHolds);
     }
   }
 
@@ -348,12 +350,26 @@ final class Preemptor {
     }
   }
 
-  /** A winner yields only to earlier holds, so that later ones cannot starve it. */
+  /**
+   * Admits the winners in the block that frees their bandwidth. Origins see no holds, and would
+   * otherwise propose other paths for that bandwidth, in vain.
+   */
+  void onConfirmationsDecided() {
+    if (!holds.isEmpty() && scheduler.getNanos() - nextEarlyVisitNanos >= 0) {
+      nextEarlyVisitNanos = scheduler.getNanos() + VISIT_INTERVAL_NANOS_PER_HOLD * holds.size();
+      visitHolds(/* renewsAllowance= */ false);
+    }
+  }
+
   private void pollHolds() {
     isPollScheduled = false;
-    if (log.isClosed()) {
-      return;
+    if (!log.isClosed()) {
+      visitHolds(/* renewsAllowance= */ log.isWritable());
     }
+  }
+
+  /** A winner yields only to earlier holds, so that later ones cannot starve it. */
+  private void visitHolds(boolean renewsAllowance) {
     List<Hold> waiting = holds;
     List<Hold> successors = new ArrayList<>();
     List<Runnable> deferredTasks = new ArrayList<>();
@@ -386,7 +402,7 @@ final class Preemptor {
       }
     }
     // Detours and the selection of victims must see all holds.
-    if (log.isWritable()) {
+    if (renewsAllowance) {
       victimAllowance = VICTIMS_PER_POLL;
       holds.forEach(this::runEvictions);
     }

@@ -24,6 +24,7 @@ final class ProposalDecider {
   private final DecisionLog log;
   private final ReplicaState state;
   private final UnconfirmedResizes unconfirmedResizes = new UnconfirmedResizes();
+  private final Preemptor preemptor;
   private final RequestRules requestRules;
   private final RestorationRules restorationRules;
   private final InventoryChunkRules chunkRules;
@@ -36,7 +37,7 @@ final class ProposalDecider {
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
     var removalHolds = new RemovalHolds(scheduler);
     var idFences = new ConnectionFences<Long>();
-    var preemptor = new Preemptor(log, scheduler, searches, routing.switchStates());
+    preemptor = new Preemptor(log, scheduler, searches, routing.switchStates());
     var lostTraffic = new LostTrafficTracker(state, routing.switchStates());
     requestRules =
         new RequestRules(
@@ -68,7 +69,14 @@ final class ProposalDecider {
 
   void decideProposals(List<PendingProposal> batch) {
     prefetchProposals(batch);
-    batch.forEach(this::decideProposal);
+    boolean hasConfirmations = false;
+    for (PendingProposal pending : batch) {
+      decideProposal(pending);
+      hasConfirmations |= pending.proposal.hasConfirmations();
+    }
+    if (hasConfirmations) {
+      preemptor.onConfirmationsDecided();
+    }
   }
 
   private void prefetchProposals(List<PendingProposal> batch) {
