@@ -16,7 +16,7 @@ import org.netquorum.model.VersionRange;
 /** A cluster of version 5 returns to data directories of version 4. */
 class ReturnBeforeFinalizationTest extends ThreeRouteFixture {
   @Test
-  void directoriesFromBeforeTheFinalizationRepeatEventNumbers() throws IOException {
+  void secondFinalizationContinuesAboveTheLostEventNumbers() throws IOException {
     startFirstVersionCluster();
     reserve(createRequest("kept", 10, 100_000));
     List<Runnable> imageRestorers = captureImages();
@@ -25,6 +25,17 @@ class ReturnBeforeFinalizationTest extends ThreeRouteFixture {
 
     returnToImages(imageRestorers);
     finalizeUpgrade();
+    assertTrue(reserveAndReadEventNumber("new") > lostNumber);
+  }
+
+  @Test
+  void eventNumbersRepeatUntilTheFinalization() throws IOException {
+    startFirstVersionCluster();
+    reserve(createRequest("kept", 10, 100_000));
+    List<Runnable> imageRestorers = captureImages();
+    long lostNumber = reserveAndReadEventNumber("lost");
+
+    returnToImages(imageRestorers);
     long number = reserveAndReadEventNumber("new");
     expectFailure(
         "WRONG-652",

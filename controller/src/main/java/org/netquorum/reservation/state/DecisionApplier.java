@@ -126,9 +126,17 @@ final class DecisionApplier {
             store.getBookings().getTables().setLearnedLimit(reader.decodeLearnedLimit());
         case SET_GATES -> setGates(GateCodec.decodeGates(reader.decodeGates()));
         case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
-        case RAISE_VERSION -> state.clusterVersion = reader.getClusterVersion();
+        case RAISE_VERSION -> raiseVersion(reader.getClusterVersion());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }
+    }
+  }
+
+  /** A break in the history at version 4 has left a watch offset, but skipped no event numbers. */
+  private void raiseVersion(int version) {
+    state.clusterVersion = version;
+    if (state.watchPositionOffset != 0 && state.recoverySequence == 0) {
+      state.events.skipLostNumbers(state.timeMillis * 1000);
     }
   }
 
