@@ -49,11 +49,13 @@ class FirstMeterIdTest {
 
       cluster.runCommand("backup", backupFile).assertSuccess();
       cluster.restoreControllers(backupFile, "--first-meter-id=50");
-      assertEquals(Set.of(7, 8, 50, 101), reserveAndListMeters(cluster, "fourth"));
+      cluster.client.reserve(TestCluster.createRequest("fourth").build());
+      waitUntilMetersAreInRange(/* meterCount= */ 4, 50, 101);
 
       cluster.runCommand("backup", backupFile).assertSuccess();
       cluster.restoreControllers(backupFile);
-      assertEquals(Set.of(7, 8, 50, 51, 101), reserveAndListMeters(cluster, "fifth"));
+      cluster.client.reserve(TestCluster.createRequest("fifth").build());
+      waitUntilMetersAreInRange(/* meterCount= */ 5, 50, 101);
     }
   }
 
@@ -73,6 +75,18 @@ class FirstMeterIdTest {
 
   private Set<Integer> reserveAndListMeters(TestCluster cluster, String id) throws IOException {
     cluster.client.reserve(TestCluster.createRequest(id).build());
+    return listMeters();
+  }
+
+  /** The meters below the first id are replaced in the background, in any order. */
+  private void waitUntilMetersAreInRange(int meterCount, int firstId, int lastId) throws Exception {
+    Polling.waitUntil(
+        this::listMeters,
+        ids ->
+            ids.size() == meterCount && ids.stream().allMatch(id -> id >= firstId && id <= lastId));
+  }
+
+  private Set<Integer> listMeters() throws IOException {
     Set<Integer> meterIds = new HashSet<>();
     try (EmulatorClient emulators = EmulatorClient.connect(ClusterFile.read(directory))) {
       emulators.dumpTables(tables -> meterIds.addAll(tables.getMetersKbpsMap().keySet()));

@@ -257,12 +257,15 @@ class HistoryBreakTest extends ThreeRouteFixture {
   }
 
   @Test
-  void raisedFirstMeterIdFreesNoMeterInUse() throws IOException {
-    reserve(createRequest("kept", 10, 100_000));
+  void raisedFirstMeterIdFreesTheLowerMetersWithoutLoss() throws IOException {
+    watched.add(reserve(createRequest("kept", 10, 100_000)));
     saveState(/* firstMeterId= */ 1000);
     returnToSavedState(BreakKind.RESTORE);
-    int meterId = getSwitch("a").getTables().listMeters().getFirst().meterId();
-    expectFailure("MINOR-759", "meter 101", () -> assertTrue(meterId >= 1000, "meter " + meterId));
+    assertEquals(
+        List.of(1000),
+        getSwitch("a").getTables().listMeters().stream().map(meter -> meter.meterId()).toList());
+    assertEquals(Map.of("kept", "axb"), readPaths());
+    assertEquals(List.of(), losses);
   }
 
   private boolean isDelivered(Reservation reservation) {

@@ -311,7 +311,7 @@ class InstallationTest {
   }
 
   @Test
-  void meterBelowTheFirstIdStaysUntilItsReservationIsReleased() {
+  void meterBelowTheFirstIdIsReplaced() {
     fixture.previousFirstMeterId = 1;
     int slot = fixture.reserve(MATCH, 100, 0, 1);
     awaitConvergence();
@@ -319,8 +319,8 @@ class InstallationTest {
         TestRules.createRule(match, rule.createdRevision(), 1, rule.outLabel(), rule.outPort()));
     source.meterRates.put(1, source.meterRates.remove(fixture.firstMeterId));
     fixture.assignOwner(0, 2);
-    awaitConvergence();
-    assertEquals(Map.of(1, 100_000L), source.meterRates);
+    fixture.events.runFor(2000);
+    assertEquals(Map.of(fixture.firstMeterId, 100_000L), source.meterRates);
     fixture.deactivate(slot, Phase.RELEASED);
     awaitConvergence();
     assertEquals(Map.of(), source.meterRates);

@@ -324,7 +324,8 @@ final class Preemptor {
     if (!isPollScheduled) {
       isPollScheduled = true;
       scheduler.schedule(
-          Math.max(POLL_PERIOD_NANOS, VISIT_INTERVAL_NANOS_PER_HOLD * holds.size()), this::pollHolds);
+          Math.max(POLL_PERIOD_NANOS, VISIT_INTERVAL_NANOS_PER_HOLD * holds.size()),
+          this::pollHolds);
     }
   }
 

@@ -414,6 +414,7 @@ final class IngressEntry extends RuleEntry {
         installedRule,
         getConvertedRule(),
         getInstalledRateKbps(),
+        installedRule == null || table.getMeters().isAllocatable(installedRule.meterId()),
         getSpareMeterId(),
         table.getMeters().getRate(getSpareMeterId()),
         record == null ? HopStatus.PENDING : awaitHops(record, record.legs().getFirst()),

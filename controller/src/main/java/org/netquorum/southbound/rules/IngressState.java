@@ -31,6 +31,7 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * @param records released ones share the match with at most one other until they are retired
  * @param convertedRule {@code installedRule} in the form and at the priority of this release
  * @param installedRateKbps that of the installed rule's own meter, or {@code ABSENT}
+ * @param isMeterAllocatable false if a restore has raised the first meter id above that meter's
  * @param spareRateKbps that of {@code spareMeterId}, or {@code ABSENT}
  * @param hops of the current primary path of the unreleased record
  * @param isReturnDelayed see {@link ReturnGuard}
@@ -43,6 +44,7 @@ record IngressState(
     @Nullable FlowRule installedRule,
     @Nullable FlowRule convertedRule,
     long installedRateKbps,
+    boolean isMeterAllocatable,
     int spareMeterId,
     long spareRateKbps,
     HopStatus hops,
@@ -116,7 +118,13 @@ record IngressState(
     long bookedKbps = installedPath == null ? Long.MAX_VALUE : installedPath.bookedMbps() * 1000;
     MeterRate meter;
     FlowRule nextRule = null;
-    if (isOnPath && installedRateKbps != ABSENT) {
+    if (isOnPath && isReady && installedRateKbps == rateKbps && !isMeterAllocatable) {
+      // The id belongs to other writers now.
+      meter = new MeterRate(true, rateKbps);
+      if (spareRateKbps == rateKbps) {
+        nextRule = RuleLayout.getIngressRule(pipeline, inventory, record, path, spareMeterId);
+      }
+    } else if (isOnPath && installedRateKbps != ABSENT) {
       meter = new MeterRate(false, rateKbps);
     } else if (isReady
         && installedRule != null
