@@ -24,6 +24,7 @@ class PlanTest(unittest.TestCase):
         for message, create_value in [
             ("'reboot'", lambda: Phase("a", 10, 1, "reboot")),
             ("fault_until_seconds 8 <= seconds 5", lambda: Phase("a", 5, 1, "partition")),
+            ("first_minority_id 'c99'", lambda: dataclasses.replace(PLAN, phases=[Phase("a", 10, 1, first_minority_id="c99")])),
             ("'a,rate=1'", lambda: Phase("a,rate=1", 5, 1)),
             ("at most one controller", lambda: Host("a", "seattle", controllers=2)),
             ("no duplicate", lambda: dataclasses.replace(PLAN, hosts=HOSTS * 2)),

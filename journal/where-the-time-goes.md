@@ -297,3 +297,14 @@ Each partition cut off c13 to c32 for 12 s, and c33 became the leader. Times in 
 
 - Six runs were planned. The second reused the first one's cluster identity with empty data directories, so its controllers found the runtime records of their predecessors, waited for a copy of the lost state, and correctly never became ready.
   I noticed only at the timeout of 10 minutes. Prepare a new directory for each run. The two later runs got a new `NETQUORUM_RUNTIME_DIRECTORY` instead, in the temporary directory and not in `/dev/shm`.
+
+## The sixth question
+
+Written before the runs. One machine with 32 cores cannot hold the national size, and in its partition all controllers are short of CPU together. Release 0.4.1 changes the scheduling of restorations, the takeovers and the moves of switches.
+Beside 77f92c15, on the same machines and with the same `bench`:
+
+1. At the national size and 10,000 writes/s without a fault, do switches still change owners, and is the installed p99 near 500 ms?
+2. How long does a national restoration take while the leader's region dies? The target for the p99 is 5 s.
+3. At the reference size, how many requests fail while c13 to c32 are cut off? The same runs give the switchover with 10% protected, whose target for the p99 is 100 ms.
+
+The layout is that of the fourth table, 88 machines with 6 cores: each controller needs its own, and the national size did not start with half as many emulator hosts.

@@ -206,6 +206,8 @@ class HostRun:
             leader_id = self.client.fetch_status().get("leader")
         self.sleep_until(start_seconds + phase.fault_at_seconds)
         end_seconds = start_seconds + phase.fault_until_seconds
+        first_minority_id = phase.first_minority_id or leader_id
+        minority_ids = self.plan.select_minority(first_minority_id) if first_minority_id else []
         if phase.fault == "kill_leader" and leader_id == self.controller_id:
             self.restart_controller(phase, "kill_leader", end_seconds)
         elif phase.fault == "fail_switch_and_region" and leader_id and self.controller_id in self.plan.select_region(leader_id):
@@ -219,8 +221,8 @@ class HostRun:
             self.sleep_until(end_seconds)
             run_netquorum("drain", self.controller_id, "--cancel", "--directory", self.directory)
             self.record_event(phase, "drain_cancelled")
-        elif phase.fault == "partition" and leader_id and self.controller_id in self.plan.select_minority(leader_id):
-            self.block_peers(set(self.plan.controllers) - set(self.plan.select_minority(leader_id)))
+        elif phase.fault == "partition" and self.controller_id in minority_ids:
+            self.block_peers(set(self.plan.controllers) - set(minority_ids))
             try:
                 self.record_event(phase, "partition")
                 self.sleep_until(end_seconds)

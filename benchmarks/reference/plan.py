@@ -42,7 +42,10 @@ class Host:
 
 @dataclasses.dataclass(frozen=True)
 class Phase:
-    """A period with one offered load. Its fault lasts from fault_at_seconds to fault_until_seconds."""
+    """A period with one offered load. Its fault lasts from fault_at_seconds to fault_until_seconds.
+
+    A partition cuts off the controllers from first_minority_id on, or from the leader on if that is None.
+    """
 
     name: str
     seconds: int
@@ -52,6 +55,7 @@ class Phase:
     fault_until_seconds: float = 8
     flaps_per_second: int = 0
     profile: bool = False
+    first_minority_id: str | None = None
     commands: list[list[str]] = dataclasses.field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -90,6 +94,10 @@ class Plan:
         for host in self.hosts:
             if host.region not in self.regions:
                 raise BenchmarkError(f"host {host.address}: region {host.region!r} has no controller")
+        for phase in self.phases:
+            if phase.first_minority_id not in (None, *self.controllers):
+                raise BenchmarkError(f"phase {phase.name}: first_minority_id {phase.first_minority_id!r} "
+                                     f"must be one of c1 to c{len(self.controllers)}")
 
     def _assign_ids(self, prefix: str, kind: str) -> dict[str, Host]:
         hosts = [host for host in self.hosts for _ in range(getattr(host, kind))]
@@ -129,10 +137,10 @@ class Plan:
         ids = list(self.controllers)
         return ids[ids.index(leader_id) - len(ids) // 2]
 
-    def select_minority(self, leader_id: str) -> list[str]:
-        """Returns the controllers that a partition cuts off: 5/12 of all, from the leader on."""
+    def select_minority(self, first_id: str) -> list[str]:
+        """Returns the controllers that a partition cuts off: 5/12 of all, from `first_id` on."""
         ids = list(self.controllers)
-        return [ids[(ids.index(leader_id) + offset) % len(ids)] for offset in range(max(1, len(ids) * 5 // 12))]
+        return [ids[(ids.index(first_id) + offset) % len(ids)] for offset in range(max(1, len(ids) * 5 // 12))]
 
 
 def read_json(path: pathlib.Path):
