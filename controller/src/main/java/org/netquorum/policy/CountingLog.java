@@ -2,15 +2,16 @@ package org.netquorum.policy;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.model.Member;
 import org.netquorum.model.StateClass;
 
-/** Counts the operations that pass through to the log. State thread only. */
+/** Counts the operations that pass through to the log. Only reads may start on other threads. */
 public final class CountingLog implements ReplicatedLog {
   private final ReplicatedLog log;
-  private final long[] readCounts = new long[StateClass.values().length];
+  private final AtomicLongArray readCounts = new AtomicLongArray(StateClass.values().length);
   private final long[] writeCounts = new long[StateClass.values().length];
 
   public CountingLog(ReplicatedLog log) {
@@ -20,8 +21,8 @@ public final class CountingLog implements ReplicatedLog {
   /** Returns the operations since the previous call. */
   OperationCounts takeDemand(StateClass stateClass) {
     int index = stateClass.ordinal();
-    OperationCounts demand = new OperationCounts(readCounts[index], writeCounts[index]);
-    readCounts[index] = 0;
+    OperationCounts demand =
+        new OperationCounts(readCounts.getAndSet(index, 0), writeCounts[index]);
     writeCounts[index] = 0;
     return demand;
   }
@@ -41,7 +42,7 @@ public final class CountingLog implements ReplicatedLog {
   @Override
   public void read(
       StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {
-    readCounts[stateClass.ordinal()]++;
+    readCounts.incrementAndGet(stateClass.ordinal());
     log.read(stateClass, key, needsCommitted, callback);
   }
 

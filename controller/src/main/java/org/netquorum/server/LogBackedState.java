@@ -57,14 +57,13 @@ record LogBackedState(
   }
 
   private void verifyKey(StateClass stateClass, long key, Runnable callback) {
-    stateThread.execute(() ->
-        log.read(
-            stateClass,
-            key,
-            confirmed -> {
-              if (confirmed) {
-                callback.run();
-              }
-            }));
+    log.read(
+        stateClass,
+        key,
+        confirmed -> {
+          if (confirmed) {
+            callback.run();
+          }
+        });
   }
 }

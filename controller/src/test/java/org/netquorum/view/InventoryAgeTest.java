@@ -149,6 +149,19 @@ class InventoryAgeTest {
     }
   }
 
+  @Test
+  void readsOfReachableSwitchesAddNoReadOfTheEpochs() {
+    SimulatedViews large = new SimulatedViews(1, 8, 6, 1);
+    large.network.runMillis(2300);
+    for (int id = 1; id <= 48; id++) {
+      var _ = large.getView(id).readTopology(createRequest().build());
+    }
+    large.epochReadCount = 0;
+    large.network.runMillis(3 * 768);
+
+    assertEquals(3 * 48, large.epochReadCount, 48);
+  }
+
   static Inventory removeLink(Inventory inventory, int link) {
     return InventoryChanges.applyChange(
         inventory, InventoryChange.newBuilder().addRemovedLinks(link).build(), 100, 100);

@@ -46,6 +46,7 @@ final class SimulatedViews {
   final int switchCount;
   final Inventory[] inventories;
   int statisticsRequestCount;
+  int epochReadCount;
   String clusterId = "simulated";
 
   int[] virtualPorts = {};
@@ -328,6 +329,7 @@ final class SimulatedViews {
 
     @Override
     public void verifyEpochs(Runnable callback) {
+      epochReadCount++;
       readLog(callback);
     }
 

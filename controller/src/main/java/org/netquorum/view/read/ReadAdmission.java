@@ -84,7 +84,7 @@ public final class ReadAdmission {
   private <T> void startAttempt(Request<T> request, int attemptNumber) {
     boolean isPartial = request.message().getPartial();
     if (!isPartial) {
-      verifier.requestShortPeriod();
+      verification.requestShortPeriod();
     }
     gate.runWhenSatisfied(
         request.token(),
@@ -98,7 +98,7 @@ public final class ReadAdmission {
   }
 
   private <T> void startAfterVerification(Request<T> request, int attemptNumber) {
-    verifier.requestVerification();
+    verification.requestRead();
     waiters.waitUntil(
         () -> verification.getVerifiedNanos() >= request.startNanos(),
         _ ->

@@ -1,6 +1,7 @@
 package org.netquorum.view.read;
 
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.view.peer.Peers;
 import org.netquorum.view.peer.ViewClock;
@@ -13,11 +14,13 @@ public final class StateVerifier {
   /** Keeps the verification within the age bound, with time for a round trip between regions. */
   private static final int MIN_PERIOD_TICKS = 12;
 
-  /** How long {@link #requestShortPeriod} lasts. */
+  /** How long {@link Verification#requestShortPeriod} lasts. */
   private static final long SHORT_PERIOD_DURATION_TICKS = 6 * ViewClock.MAX_AGE_TICKS;
 
   /** The newest successful read of one part of the state. */
   public final class Verification {
+    private long requestedNanos = ViewClock.NEVER;
+    private long shortPeriodTick = ViewClock.NEVER;
     private long verifiedTick;
     private long verifiedNanos = ViewClock.NEVER;
 
@@ -31,6 +34,26 @@ public final class StateVerifier {
      */
     public boolean isOverdue() {
       return clock.getTicksSince(verifiedTick) > getIdlePeriodTicks() + ViewClock.MAX_AGE_TICKS;
+    }
+
+    /** Keeps this part within the age bound for some time. */
+    public void requestShortPeriod() {
+      shortPeriodTick = clock.getTick();
+    }
+
+    /** Starts a read in the next tick. */
+    void requestRead() {
+      requestedNanos = ViewClock.NEVER;
+    }
+
+    private void startIfDue(Consumer<Runnable> reader) {
+      boolean isShort = clock.getTicksSince(shortPeriodTick) < SHORT_PERIOD_DURATION_TICKS;
+      // The period is measured in time, since late ticks must not age the inventory.
+      long periodNanos = (isShort ? MIN_PERIOD_TICKS : getIdlePeriodTicks()) * ViewClock.TICK_NANOS;
+      if (clock.getNanos() - requestedNanos >= periodNanos) {
+        requestedNanos = clock.getNanos();
+        reader.accept(createCallback());
+      }
     }
 
     private Runnable createCallback() {
@@ -50,8 +73,6 @@ public final class StateVerifier {
   private final ViewClock clock;
   private final Executor switchThread;
   private final ReadWaiters waiters;
-  private long requestedNanos = ViewClock.NEVER;
-  private long shortPeriodTick = ViewClock.NEVER;
   private final Verification inventory = new Verification();
   private final Verification epochs = new Verification();
 
@@ -92,25 +113,9 @@ public final class StateVerifier {
     state.runAfterRemovals(() -> switchThread.execute(action));
   }
 
-  /** Starts a verification in the next tick. */
-  void requestVerification() {
-    requestedNanos = ViewClock.NEVER;
-  }
-
-  public void requestShortPeriod() {
-    shortPeriodTick = clock.getTick();
-  }
-
   public void onTick() {
-    boolean isShort = clock.getTicksSince(shortPeriodTick) < SHORT_PERIOD_DURATION_TICKS;
-    // The period is measured in time, since late ticks must not age the inventory.
-    long periodNanos = (isShort ? MIN_PERIOD_TICKS : getIdlePeriodTicks()) * ViewClock.TICK_NANOS;
-    if (clock.getNanos() - requestedNanos < periodNanos) {
-      return;
-    }
-    requestedNanos = clock.getNanos();
-    state.verifyInventory(inventory.createCallback());
-    state.verifyEpochs(epochs.createCallback());
+    inventory.startIfDue(state::verifyInventory);
+    epochs.startIfDue(state::verifyEpochs);
   }
 
   /** A read asks up to half of the members, so this bounds each controller's message rate. */

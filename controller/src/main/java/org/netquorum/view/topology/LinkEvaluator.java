@@ -44,7 +44,7 @@ public final class LinkEvaluator {
 
   /** Returns a time at or after which the link, which is reported as unreachable, was so. */
   long getUnreachableNanos(int directedLink) {
-    verifier.requestShortPeriod();
+    verifier.getEpochVerification().requestShortPeriod();
     return Math.max(
         getSourceUnreachableNanos(directedLink), getSourceUnreachableNanos(directedLink ^ 1));
   }
