@@ -5,15 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.netquorum.southbound.session.ComparisonQueue.Key;
 
 class ComparisonQueueTest {
-  private final List<Key> startedKeys = new ArrayList<>();
+  private final List<ComparisonQueue.Key> startedKeys = new ArrayList<>();
   private final ComparisonQueue queue = new ComparisonQueue(startedKeys::add);
 
   private void requestComparisons(int standbyId, boolean isSuspect) {
     for (int switchIndex = 0; switchIndex < 100; switchIndex++) {
-      queue.requestComparison(new Key(switchIndex, standbyId), isSuspect);
+      queue.requestComparison(new ComparisonQueue.Key(switchIndex, standbyId), isSuspect);
     }
   }
 
@@ -40,6 +39,10 @@ class ComparisonQueueTest {
     assertEquals(8, startedKeys.size());
     endComparisons();
     assertEquals(
-        List.of(2), startedKeys.subList(8, 108).stream().map(Key::standbyId).distinct().toList());
+        List.of(2),
+        startedKeys.subList(8, 108).stream()
+            .map(ComparisonQueue.Key::standbyId)
+            .distinct()
+            .toList());
   }
 }
