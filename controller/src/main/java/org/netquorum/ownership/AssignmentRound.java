@@ -141,7 +141,12 @@ final class AssignmentRound {
    * leader, then the fewest switches.
    */
   @Nullable ControllerStatus findBestController(int switchIndex, boolean requireConnection) {
-    return findBestAmong(eligibleControllers, switchIndex, requireConnection);
+    return findBestAmong(eligibleControllers, switchIndex, requireConnection, false);
+  }
+
+  /** Like {@link #findBestController}, among those with a connection that is not distant. */
+  @Nullable ControllerStatus findNearController(int switchIndex) {
+    return findBestAmong(eligibleControllers, switchIndex, true, /* requireNearness= */ true);
   }
 
   /** Like {@link #findBestController}, with a drained or degraded controller as the last resort. */
@@ -149,15 +154,19 @@ final class AssignmentRound {
     ControllerStatus best = findBestController(switchIndex, requireConnection);
     return best != null
         ? best
-        : findBestAmong(lastResortControllers, switchIndex, requireConnection);
+        : findBestAmong(lastResortControllers, switchIndex, requireConnection, false);
   }
 
   private @Nullable ControllerStatus findBestAmong(
-      ControllerStatus[] candidates, int switchIndex, boolean requireConnection) {
+      ControllerStatus[] candidates,
+      int switchIndex,
+      boolean requireConnection,
+      boolean requireNearness) {
     ControllerStatus best = null;
     long bestCost = Long.MAX_VALUE;
     for (ControllerStatus candidate : candidates) {
-      if (!requireConnection || candidate.connectedSwitches().get(switchIndex)) {
+      if ((!requireConnection || candidate.connectedSwitches().get(switchIndex))
+          && !(requireNearness && candidate.distantSwitches().get(switchIndex))) {
         long cost =
             getSwitchCount(candidate)
                 + (isDedicatedLeader(candidate) ? 1L << 31 : 0)

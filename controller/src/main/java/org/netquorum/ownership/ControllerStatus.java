@@ -10,13 +10,18 @@ import org.netquorum.ownership.wire.ControllerLoad;
  * @param incarnation unknown if {@code state} is {@code SILENT} or {@code FAILED}
  */
 record ControllerStatus(
-    Member member, State state, long incarnation, BitSet connectedSwitches, ControllerLoad load) {
+    Member member,
+    State state,
+    long incarnation,
+    BitSet connectedSwitches,
+    BitSet distantSwitches,
+    ControllerLoad load) {
   /** The load of a controller that reports none. It delays no change of owner. */
   static final ControllerLoad UNKNOWN_LOAD =
       ControllerLoad.newBuilder().setTakeoverIndex(Long.MAX_VALUE).build();
 
   ControllerStatus(Member member, State state, long incarnation, BitSet connectedSwitches) {
-    this(member, state, incarnation, connectedSwitches, UNKNOWN_LOAD);
+    this(member, state, incarnation, connectedSwitches, new BitSet(), UNKNOWN_LOAD);
   }
 
   enum State {

@@ -16,6 +16,8 @@ enum MoveReason {
   /** The owner is degraded, or lags the log. */
   OWNER_SLOW,
   OWNER_OVERLOADED,
+  /** The owner's round trip to the switch is too long, and that of the new owner is not. */
+  OWNER_DISTANT,
   /** The owner leads a large cluster. */
   OWNER_LEADS,
   /** The new owner is in the switch's region, and the previous one is not. */

@@ -41,6 +41,7 @@ public final class OwnershipManager implements ConnectionListener {
   private final LoadMonitor loadMonitor;
   private final BitSet connectedSwitches = new BitSet();
   private @Nullable ByteString encodedConnections;
+  private ByteString encodedDistantSwitches = ByteString.EMPTY;
   private ControllerReport sentReport = ControllerReport.getDefaultInstance();
   private long nextReportNanos;
   private boolean tickScheduled;
@@ -130,6 +131,11 @@ public final class OwnershipManager implements ConnectionListener {
   }
 
   @Override
+  public void onDistantSwitchesChanged(BitSet switches) {
+    encodedDistantSwitches = ByteString.copyFrom(switches.toByteArray());
+  }
+
+  @Override
   public void onSwitchDisconnected(int switchIndex) {
     connectedSwitches.clear(switchIndex);
     encodedConnections = null;
@@ -215,6 +221,7 @@ public final class OwnershipManager implements ConnectionListener {
             .setReady(log.isReady())
             .setDraining(isDrained.getAsBoolean())
             .setLoad(loadMonitor.getLoad())
+            .setDistantSwitches(encodedDistantSwitches)
             .setConnectedSwitches(encodedConnections);
     for (Member member : log.getMembers()) {
       if (!health.isAlive(member.id())) {

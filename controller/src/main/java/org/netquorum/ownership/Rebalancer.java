@@ -208,15 +208,21 @@ final class Rebalancer {
   private static void moveSwitch(
       AssignmentRound round, int switchIndex, ControllerStatus target, boolean isRelief) {
     ControllerStatus owner = requireNonNull(round.findRunningOwner(switchIndex));
-    MoveReason reason =
-        round.isInRegion(owner, switchIndex) == round.isInRegion(target, switchIndex)
-            ? (round.isDedicatedLeader(owner) ? MoveReason.OWNER_LEADS : MoveReason.BALANCE)
-            : MoveReason.REGION;
-    round.assignSwitch(switchIndex, target, isRelief ? MoveReason.OWNER_OVERLOADED : reason);
+    MoveReason reason = MoveReason.BALANCE;
+    if (isRelief) {
+      reason = MoveReason.OWNER_OVERLOADED;
+    } else if (owner.distantSwitches().get(switchIndex)) {
+      reason = MoveReason.OWNER_DISTANT;
+    } else if (round.isInRegion(owner, switchIndex) != round.isInRegion(target, switchIndex)) {
+      reason = MoveReason.REGION;
+    } else if (round.isDedicatedLeader(owner)) {
+      reason = MoveReason.OWNER_LEADS;
+    }
+    round.assignSwitch(switchIndex, target, reason);
   }
 
   private @Nullable ControllerStatus findBetterOwner(AssignmentRound round, int switchIndex) {
-    ControllerStatus best = round.findBestController(switchIndex, true);
+    ControllerStatus best = round.findNearController(switchIndex);
     return best != null
             && best.state() == State.STABLE
             && !round.isInBackoff(best, switchIndex)
@@ -228,6 +234,10 @@ final class Rebalancer {
 
   private boolean isImprovement(
       AssignmentRound round, int switchIndex, ControllerStatus owner, ControllerStatus candidate) {
+    // With a late feed, the delay may be in the owner's own thread, and move with the switch.
+    if (owner.distantSwitches().get(switchIndex) && !owner.load().getFeedLate()) {
+      return true;
+    }
     boolean candidateInRegion = round.isInRegion(candidate, switchIndex);
     if (candidateInRegion != round.isInRegion(owner, switchIndex)) {
       return candidateInRegion;

@@ -82,6 +82,7 @@ final class ReportTable {
                   state,
                   entry.report().getIncarnation(),
                   entry.connectedSwitches(),
+                  BitSet.valueOf(entry.report().getDistantSwitches().asReadOnlyByteBuffer()),
                   entry.report().hasLoad()
                       ? entry.report().getLoad()
                       : ControllerStatus.UNKNOWN_LOAD);

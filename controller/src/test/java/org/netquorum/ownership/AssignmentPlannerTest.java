@@ -217,6 +217,7 @@ class AssignmentPlannerTest {
                 status.state(),
                 status.incarnation(),
                 status.connectedSwitches(),
+                status.distantSwitches(),
                 load.build()));
   }
 

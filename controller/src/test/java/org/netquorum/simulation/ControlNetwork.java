@@ -27,6 +27,7 @@ public final class ControlNetwork {
   private final BitSet[] blockedTargets;
   private final List<Runnable> changeListeners = new ArrayList<>();
   private final long[] extraDelaysNanos;
+  private final long[] switchDelaysNanos = new long[Member.MAX_ID + 1];
   private double packetLossProbability;
 
   ControlNetwork(EventQueue events, RandomGenerator random, DeploymentSettings settings) {
@@ -96,11 +97,17 @@ public final class ControlNetwork {
     extraDelaysNanos[source] = delayMillis * EventQueue.MILLISECOND;
   }
 
+  /** Delays what {@code controllerId} sends to switches. */
+  void setSwitchDelayMillis(int controllerId, long delayMillis) {
+    switchDelaysNanos[controllerId] = delayMillis * EventQueue.MILLISECOND;
+  }
+
   /** The regions lie on a line. */
   long getDelayNanos(int source, int target) {
     long distance = Math.abs(getRegion(source) - getRegion(target));
     return LOCAL_DELAY_NANOS
         + extraDelaysNanos[source]
+        + (source <= Member.MAX_ID && target > Member.MAX_ID ? switchDelaysNanos[source] : 0)
         + distance * settings.regionSpacingMillis() * EventQueue.MILLISECOND;
   }
 

@@ -129,6 +129,33 @@ class SlowHostTest {
     assertEquals(List.of(9), listDegradedIds());
   }
 
+  @Test
+  void controllerThatBecomesDistantFromItsSwitchesLosesThemUntilItIsNearAgain() {
+    int distantId = getLeaderId() % MEMBER_COUNT + 1;
+    deployment.getNetwork().setSwitchDelayMillis(distantId, 600);
+    deployment.getEvents().runFor(24_000);
+    List<Long> epochs = listEpochs();
+    deployment.getEvents().runFor(20_000);
+    assertEquals(epochs, listEpochs());
+    assertEquals(0, countOwnedSwitches(distantId));
+
+    deployment.getNetwork().setSwitchDelayMillis(distantId, 0);
+    deployment.getEvents().runFor(12_000);
+    assertTrue(countOwnedSwitches(distantId) > 0);
+  }
+
+  @Test
+  void switchThatIsDistantFromAllControllersKeepsItsOwner() {
+    List<Long> epochs = listEpochs();
+    deployment.getNetwork().setExtraDelayMillis(ControlNetwork.getSwitchAddress(0), 600);
+    deployment.getEvents().runFor(30_000);
+    assertEquals(epochs, listEpochs());
+  }
+
+  private int countOwnedSwitches(int id) {
+    return deployment.readStatus(getLeaderId()).getControllers(id - 1).getOwnedSwitchCount();
+  }
+
   private List<Long> listEpochs() {
     OwnerTable owners = deployment.getHost(getLeaderId()).getAssembly().getOwners();
     return IntStream.range(0, deployment.getDataPlane().getSwitches().size())

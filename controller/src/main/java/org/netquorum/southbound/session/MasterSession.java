@@ -179,6 +179,10 @@ final class MasterSession {
     return wasFenced;
   }
 
+  long getMinRoundTripNanos() {
+    return monitor.getMinRoundTripNanos();
+  }
+
   /** Returns null unless this session is writing, and runs no other move. */
   @Nullable CompletableFuture<MoveForeignRulesResponse> startRuleMove(boolean isDryRun) {
     if (state != State.WRITING || ruleMove != null) {

@@ -3,6 +3,7 @@ package org.netquorum.southbound.session;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class SessionRegistry {
       new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet unknownDpids = new LongOpenHashSet();
   private volatile List<String> unknownDescriptions = List.of();
+  private BitSet distantSwitches = new BitSet();
   private boolean unknownSwitchesLogged;
   private boolean isolated;
   private boolean caughtUp;
@@ -96,15 +98,25 @@ public final class SessionRegistry {
     sessions.forEach(SwitchSession::onSecondElapsed);
     context.duplicates().onSecondElapsed();
     Inventory inventory = context.inventory().get();
+    var distant = new BitSet();
     sessionsByDpid
         .long2ObjectEntrySet()
         .fastForEach(entry -> {
           int switchIndex = inventory.findSwitchByDpid(entry.getLongKey());
           if (switchIndex >= 0) {
+            distant.set(switchIndex, entry.getValue().getFirst().isDistant());
             context.duplicates().checkConnections(switchIndex, entry.getValue());
           }
         });
+    if (!distant.equals(distantSwitches)) {
+      distantSwitches = distant;
+      notifyListeners(listener -> listener.onDistantSwitchesChanged(distant));
+    }
     reportUnknownSwitches();
+  }
+
+  long getNanos() {
+    return context.scheduler().getNanos();
   }
 
   public SwitchSession accept(SwitchConnection connection) {

@@ -389,6 +389,11 @@ final class SwitchMonitor implements SwitchProber.Connection, LivenessMonitor {
     echoNanosByXid.put(channel.sendNow(Request.ECHO), nowNanos);
   }
 
+  /** Returns the shortest recent round trip of an echo, or 0 before the first reply. */
+  long getMinRoundTripNanos() {
+    return minRoundTripNanos;
+  }
+
   private void updateMinRoundTrip(long requestNanos) {
     if (minRoundTripNanos == 0 || requestNanos - windowEndNanos >= 0) {
       minRoundTripNanos = minRoundTripNanos == 0 ? echoRoundTripNanos : windowMinRoundTripNanos;

@@ -26,6 +26,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
 
   private final SwitchChannel channel;
   private final SessionRegistry registry;
+  private final RoundTripSampler roundTrips;
   private State state = State.AWAITING_HELLO;
   private @Nullable MasterSession master;
   private @Nullable Consumer<SwitchMessage> discoveryListener;
@@ -42,6 +43,7 @@ public final class SwitchSession implements SwitchConnection.Handler {
   SwitchSession(SwitchChannel channel, SessionRegistry registry) {
     this.channel = channel;
     this.registry = registry;
+    roundTrips = new RoundTripSampler(channel, registry.getNanos());
   }
 
   void start() {
@@ -149,8 +151,18 @@ public final class SwitchSession implements SwitchConnection.Handler {
     }
   }
 
+  /** Returns whether the round trip is too long for the view. */
+  boolean isDistant() {
+    return roundTrips.isDistant(master != null, registry.getNanos());
+  }
+
   void onSecondElapsed() {
     channel.onSecondElapsed();
+    if (master != null) {
+      roundTrips.recordMasterRoundTrip(master.getMinRoundTripNanos());
+    } else if (state == State.IDENTIFIED && !channel.isClosed()) {
+      roundTrips.sendEchoIfDue(registry.getNanos());
+    }
     idleSeconds++;
     if (idleSeconds == TIMEOUT_SECONDS) {
       channel.close("no answer for " + TIMEOUT_SECONDS + " s");
@@ -197,6 +209,10 @@ public final class SwitchSession implements SwitchConnection.Handler {
       return;
     }
     idleSeconds = 0;
+    if (message == SwitchMessage.Signal.ECHO_REPLY && roundTrips.isAwaited(xid)) {
+      roundTrips.recordReply(registry.getNanos());
+      return;
+    }
     if (discoveryListener != null) {
       discoveryListener.accept(message);
     }
