@@ -89,7 +89,9 @@ final class ApiConnection extends IdleStateHandler {
       result = pinger.sendPing();
     } else if (channel.isOpen() && callNumber == startedCallCount - callCount) {
       // HTTP/1 calls end in their order, so the next output is the response of this one.
-      prober = prober == null ? new Http1Prober(channel.pipeline().context(this)) : prober;
+      if (prober == null) {
+        prober = new Http1Prober(channel.pipeline().context(this), arrivals::getReadByteCount);
+      }
       result = prober.sendProbe();
     } else {
       return CompletableFuture.completedFuture(false);

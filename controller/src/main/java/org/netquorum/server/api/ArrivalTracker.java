@@ -34,6 +34,7 @@ final class ArrivalTracker extends ChannelDuplexHandler {
   private boolean isReadContinued;
   private long eventCount;
   private long eventBytes;
+  private long readByteCount;
 
   ArrivalTracker(Channel channel, Http2Pinger pinger) {
     this.pinger = pinger;
@@ -58,6 +59,10 @@ final class ArrivalTracker extends ChannelDuplexHandler {
     return eventCount;
   }
 
+  long getReadByteCount() {
+    return readByteCount;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (eventBytes == 0) {
@@ -66,7 +71,9 @@ final class ArrivalTracker extends ChannelDuplexHandler {
         arrivalNanos = clock.getPolledNanos();
       }
     }
-    eventBytes += ((ByteBuf) message).readableBytes();
+    int byteCount = ((ByteBuf) message).readableBytes();
+    eventBytes += byteCount;
+    readByteCount += byteCount;
     context.fireChannelRead(message);
   }
 

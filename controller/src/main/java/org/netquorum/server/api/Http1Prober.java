@@ -14,6 +14,8 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The substitute for a ping in HTTP/1. It sends the first bytes of the next response early, and
@@ -33,20 +35,29 @@ final class Http1Prober extends ChannelOutboundHandlerAdapter {
       new RawUnixChannelOption("TCP_INFO", /* level= */ 6, /* optname= */ 11, /* length= */ 148);
   private static final int STATE_OFFSET = 0;
   private static final int UNACKED_OFFSET = 24;
+  private static final int BYTES_RECEIVED_OFFSET = 128;
   private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int TCP_ESTABLISHED = 1;
 
   private final Channel channel;
+  private final LongSupplier readByteCount;
+  private final @Nullable SslHandler tls;
 
   /** The bytes of {@link #RESPONSE_PREFIX} that were sent ahead of their response. */
   private int earlyByteCount;
 
-  /** Adds itself where the output is plain text. {@code socketHandler} is next to the socket. */
-  Http1Prober(ChannelHandlerContext socketHandler) {
+  /**
+   * Adds itself where the output is plain text.
+   *
+   * @param socketHandler is next to the socket
+   * @param readByteCount returns the number of bytes that were read from the socket
+   */
+  Http1Prober(ChannelHandlerContext socketHandler, LongSupplier readByteCount) {
+    this.readByteCount = readByteCount;
     channel = socketHandler.channel();
     ChannelPipeline pipeline = channel.pipeline();
-    ChannelHandlerContext tls = pipeline.context(SslHandler.class);
-    pipeline.addAfter((tls == null ? socketHandler : tls).name(), null, this);
+    tls = pipeline.get(SslHandler.class);
+    pipeline.addAfter((tls == null ? socketHandler : pipeline.context(tls)).name(), null, this);
   }
 
   /**
@@ -77,10 +88,15 @@ final class Http1Prober extends ChannelOutboundHandlerAdapter {
 
   private void pollAcknowledgement(CompletableFuture<Boolean> result, long elapsedNanos) {
     ByteBuffer info = channel.isOpen() ? channel.config().getOption(TCP_INFO) : null;
-    if (result.isDone() || info == null || info.get(STATE_OFFSET) != TCP_ESTABLISHED) {
+    if (result.isDone()
+        || info == null
+        || info.get(STATE_OFFSET) != TCP_ESTABLISHED
+        || (tls != null && tls.sslCloseFuture().isDone())) {
       result.complete(false);
     } else if (info.order(ByteOrder.nativeOrder()).getInt(UNACKED_OFFSET) == 0
-        && info.getInt(NOTSENT_BYTES_OFFSET) == 0) {
+        && info.getInt(NOTSENT_BYTES_OFFSET) == 0
+        // Unread bytes may hold a close_notify, which leaves the state of TCP unchanged.
+        && (tls == null || info.getLong(BYTES_RECEIVED_OFFSET) == readByteCount.getAsLong())) {
       result.complete(true);
     } else {
       long delayNanos = MIN_POLL_NANOS + elapsedNanos / 8;

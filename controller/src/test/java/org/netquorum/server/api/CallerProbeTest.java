@@ -11,9 +11,11 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -25,6 +27,7 @@ import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -57,16 +60,20 @@ import org.netquorum.security.PemFiles;
 @Timeout(60)
 class CallerProbeTest {
   private static final String PATH = "/v1/reservations/r";
+  private static final String RELEASE_REQUEST = "DELETE " + PATH + " HTTP/1.1\r\nhost: c1\r\n\r\n";
 
   /** With 255, a socket discards every packet, as if the network were down. */
   private static final IntegerUnixChannelOption IP_MINTTL =
       new IntegerUnixChannelOption("IP_MINTTL", /* level= */ 0, /* optname= */ 21);
 
   private final EchoServices services = new EchoServices();
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private ApiServer server;
 
   @AfterEach
-  void stopServer() {
+  void stopServer() throws InterruptedException {
+    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     server.close();
   }
 
@@ -90,29 +97,7 @@ class CallerProbeTest {
   @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
   void waitingCallerSucceedsWithTls(HttpClient.Version version, @TempDir Path directory)
       throws Exception {
-    Path authorityDirectory = Files.createDirectory(directory.resolve("authority"));
-    CertificateAuthority.create("authority", authorityDirectory)
-        .issueCertificate("c1", List.of("127.0.0.1"), directory);
-    Path authorityFile = authorityDirectory.resolve(PemFiles.CERTIFICATE);
-    var credentials =
-        new Credentials(
-            authorityFile,
-            directory.resolve(PemFiles.CERTIFICATE),
-            directory.resolve(PemFiles.PRIVATE_KEY),
-            directory.resolve("unused"),
-            authorityFile);
-    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    server =
-        new ApiServer(
-            "127.0.0.1", 0, credentials, null, services.createServices(), registry, () -> true);
-    server.start();
-    var tls =
-        (JdkSslContext)
-            SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(authorityFile.toFile())
-                .build();
-
+    JdkSslContext tls = startTlsServer(directory);
     URI uri = URI.create("https://127.0.0.1:" + server.getPort() + PATH);
     try (var http = HttpClient.newBuilder().sslContext(tls.context()).version(version).build()) {
       for (int count = 0; count < 6; count++) {
@@ -150,25 +135,45 @@ class CallerProbeTest {
   @Test
   void unreachableHttp1CallerGetsNoNewFence() throws Exception {
     startPlainServer();
-    EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
-    try {
-      Channel socket =
-          new Bootstrap()
-              .group(group)
-              .channel(EpollSocketChannel.class)
-              .handler(new ChannelInboundHandlerAdapter())
-              .connect(InetAddress.getLoopbackAddress(), server.getPort())
-              .sync()
-              .channel();
-      socket.writeAndFlush(
-          Unpooled.copiedBuffer("DELETE " + PATH + " HTTP/1.1\r\nhost: c1\r\n\r\n", US_ASCII));
-      StreamObserver<ReleaseResponse> firstAttempt = services.releases.take();
-      socket.config().setOption(IP_MINTTL, 255);
+    Channel socket = connectChannel(new ChannelInboundHandlerAdapter());
+    StreamObserver<ReleaseResponse> firstAttempt = sendRelease(socket);
+    socket.config().setOption(IP_MINTTL, 255);
 
-      assertNotRepeated(firstAttempt);
-    } finally {
-      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
-    }
+    assertNotRepeated(firstAttempt);
+  }
+
+  /** LOSS-815. */
+  @Test
+  void unreadCloseNotifyGetsNoNewFence(@TempDir Path directory) throws Exception {
+    SslHandler tls = startTlsServer(directory).newHandler(ByteBufAllocator.DEFAULT, "127.0.0.1", 1);
+    StreamObserver<ReleaseResponse> firstAttempt = sendRelease(connectChannel(tls));
+    // The server's event loop runs the tasks that this one adds before it reads its sockets.
+    services
+        .lastReleaseContext
+        .eventLoop()
+        .withoutContext()
+        .execute(() -> {
+          CompletableFuture<Boolean> closed = new CompletableFuture<>();
+          tls.closeOutbound().addListener(_ -> closed.complete(true));
+          closed.join();
+          refuseFence(firstAttempt);
+        });
+    waitForStatusWithoutRepetition();
+  }
+
+  private Channel connectChannel(ChannelHandler handler) throws InterruptedException {
+    return new Bootstrap()
+        .group(group)
+        .channel(EpollSocketChannel.class)
+        .handler(handler)
+        .connect(InetAddress.getLoopbackAddress(), server.getPort())
+        .sync()
+        .channel();
+  }
+
+  private StreamObserver<ReleaseResponse> sendRelease(Channel socket) throws InterruptedException {
+    socket.writeAndFlush(Unpooled.copiedBuffer(RELEASE_REQUEST, US_ASCII));
+    return services.releases.take();
   }
 
   @Test
@@ -192,17 +197,16 @@ class CallerProbeTest {
   }
 
   private void assertNotRepeated(StreamObserver<ReleaseResponse> firstAttempt) throws Exception {
-    CompletableFuture<Integer> status =
-        services
-            .lastReleaseContext
-            .log()
-            .whenComplete()
-            .thenApply(log -> log.responseStatus().code());
     refuseFence(firstAttempt);
-    while (!status.isDone()) {
+    assertEquals(429, waitForStatusWithoutRepetition());
+  }
+
+  private int waitForStatusWithoutRepetition() throws Exception {
+    var log = services.lastReleaseContext.log().whenComplete();
+    do {
       assertEquals(null, services.releases.poll(10, TimeUnit.MILLISECONDS));
-    }
-    assertEquals(429, status.get());
+    } while (!log.isDone());
+    return log.get().responseStatus().code();
   }
 
   private void acceptSecondAttempt() throws InterruptedException {
@@ -217,6 +221,31 @@ class CallerProbeTest {
   private static void sendSuccess(StreamObserver<ReleaseResponse> attempt) {
     attempt.onNext(ReleaseResponse.getDefaultInstance());
     attempt.onCompleted();
+  }
+
+  /** Returns the context of a client. */
+  private JdkSslContext startTlsServer(Path directory) throws Exception {
+    Path authorityDirectory = Files.createDirectory(directory.resolve("authority"));
+    CertificateAuthority.create("authority", authorityDirectory)
+        .issueCertificate("c1", List.of("127.0.0.1"), directory);
+    Path authorityFile = authorityDirectory.resolve(PemFiles.CERTIFICATE);
+    var credentials =
+        new Credentials(
+            authorityFile,
+            directory.resolve(PemFiles.CERTIFICATE),
+            directory.resolve(PemFiles.PRIVATE_KEY),
+            directory.resolve("unused"),
+            authorityFile);
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    server =
+        new ApiServer(
+            "127.0.0.1", 0, credentials, null, services.createServices(), registry, () -> true);
+    server.start();
+    return (JdkSslContext)
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(authorityFile.toFile())
+            .build();
   }
 
   private void startPlainServer() throws IOException {
