@@ -240,8 +240,9 @@ class RestorationSchedulingTest {
   }
 
   /** OUTAGE-723. */
-  @Test
-  void unprotectableReservationsDelayNoOtherStandbyPath() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unprotectableReservationsDelayNoOtherStandbyPath(boolean isFirstSearchSlow) {
     cluster =
         new ScriptedCluster(
             "a b 9000 1", "a b 9000 2", "c d 10 1", "c d 10 2", "c d 10 3", "x y 10 1");
@@ -249,8 +250,10 @@ class RestorationSchedulingTest {
     reservePaths(900, "ab", 1, options.withPriority(1));
     reservePaths(3, "cd", 1, options);
     cluster.setLinkState(1, LinkState.DOWN);
-    cluster.advanceMillis(3000);
-    startFlapping(5, LinkState.UP);
+    if (!isFirstSearchSlow) {
+      cluster.advanceMillis(3000);
+      startFlapping(5, LinkState.UP);
+    }
     cluster.setLookupsPerMillisecond(5);
     cluster.advanceMillis(3000);
     cluster.setLinkState(3, LinkState.DOWN);

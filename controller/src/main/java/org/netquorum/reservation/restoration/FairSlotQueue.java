@@ -3,6 +3,7 @@ package org.netquorum.reservation.restoration;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.netquorum.model.DemandOptions;
 
@@ -46,10 +47,14 @@ final class FairSlotQueue {
     slotsByGroup.getAndMoveToFirst(entry.group()).enqueueFirst(entry.slot());
   }
 
-  /** Requires that the queue is not empty. */
-  Entry removeNextEntry() {
-    int key = getFirstKey();
-    var slotsByGroup = groupsByKey.firstEntry().getValue();
+  /** Returns the lowest key above {@code key}, or else the first. The queue must not be empty. */
+  int findNextKey(int key) {
+    return Objects.requireNonNullElse(groupsByKey.higherKey(key), getFirstKey());
+  }
+
+  /** Requires that the queue contains {@code key}. */
+  Entry removeNextEntry(int key) {
+    var slotsByGroup = Objects.requireNonNull(groupsByKey.get(key));
     int group = slotsByGroup.firstIntKey();
     IntArrayFIFOQueue slots = slotsByGroup.getAndMoveToLast(group);
     int slot = slots.dequeueInt();
@@ -57,7 +62,7 @@ final class FairSlotQueue {
       slotsByGroup.remove(group);
     }
     if (slotsByGroup.isEmpty()) {
-      groupsByKey.pollFirstEntry();
+      groupsByKey.remove(key);
     }
     queuedSlots.clear(slot);
     size--;

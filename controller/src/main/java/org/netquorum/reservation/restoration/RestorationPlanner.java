@@ -3,6 +3,7 @@ package org.netquorum.reservation.restoration;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.netquorum.model.DownReason;
@@ -58,6 +59,10 @@ final class RestorationPlanner {
           IntList.of(),
           DownReason.NO_CAPACITY,
           /* mayPreempt= */ false);
+    }
+
+    boolean hasNewStandby() {
+      return candidates.stream().anyMatch(route -> Routes.getStandbyLinks(route).length > 0);
     }
 
     Plan filterCandidates(Predicate<Route> isUsable) {
@@ -121,7 +126,34 @@ final class RestorationPlanner {
           });
       limitNanos = plans.getLast().candidates().isEmpty() ? BATCH_NANOS : limitNanos;
     } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < limitNanos);
+    if (purpose == Purpose.PROTECTION && !plans.getLast().hasNewStandby()) {
+      planRetirements(records, plans);
+    }
     return plans;
+  }
+
+  /**
+   * A failed search for a standby path can take many milliseconds, and the records that have lost
+   * theirs to the same link tend to fail alike. So these retire it first, and get a search later.
+   */
+  private void planRetirements(List<ReservationRecord> records, List<Plan> plans) {
+    int linkIndex = findDownStandbyLink(plans.getLast().record());
+    for (ReservationRecord record : records.subList(plans.size(), records.size())) {
+      if (linkIndex < 0 || findDownStandbyLink(record) != linkIndex) {
+        return;
+      }
+      Route primary = Routes.createRoute(record.paths().getLast().links());
+      plans.add(new Plan(record, List.of(primary), /* mayHavePath= */ false));
+    }
+  }
+
+  /** Returns a link index, or -1. */
+  private int findDownStandbyLink(ReservationRecord record) {
+    return Arrays.stream(Routes.getStandbyLinks(record))
+        .filter(link -> planner.getLinkState(link) == LinkState.DOWN)
+        .map(link -> link / 2)
+        .findFirst()
+        .orElse(-1);
   }
 
   private Plan planProtection(LinkBookings bookings, ReservationRecord record) {

@@ -387,6 +387,11 @@ public final class Restorer
     /** Whether most searches of the last batch led to no proposal. */
     private boolean areSearchesFailing;
 
+    /** After a batch that found no standby path, the next one starts at the next key in turn. */
+    private boolean takesTurns;
+
+    private int turnKey;
+
     // The input and the result of the current batch.
     private final List<ReservationRecord> records = new ArrayList<>();
     private LinkBookings bookings = state.getBookings();
@@ -495,8 +500,11 @@ public final class Restorer
           purpose == Purpose.IMPROVEMENT && areSearchesFailing
               ? BATCH_SIZE
               : Math.min(BATCH_SIZE, selectWindow().getFreeCount());
+      turnKey = takesTurns && !slots.isEmpty() ? slots.findNextKey(turnKey) : turnKey;
       while (records.size() < limit && hasAdmittedSlots()) {
-        FairSlotQueue.Entry entry = slots.removeNextEntry();
+        FairSlotQueue.Entry entry =
+            slots.removeNextEntry(
+                takesTurns && slots.containsKey(turnKey) ? turnKey : slots.getFirstKey());
         int slot = entry.slot();
         ReservationRecord record = state.getRecord(slot);
         if (record == null || proposalsBySlot.containsKey(slot)) {
@@ -544,6 +552,10 @@ public final class Restorer
       for (ReservationRecord unplanned : records.subList(plans.size(), records.size()).reversed()) {
         slots.restoreEntry(takenEntries.get(unplanned.slot()));
       }
+      takesTurns =
+          purpose == Purpose.PROTECTION
+              && !takesTurns
+              && plans.stream().noneMatch(Plan::hasNewStandby);
       areSearchesFailing = 2 * successCount <= plans.size();
       proposeChanges(
           bookings.getInventory().getRevision(), changes, restorationClass, selectWindow());
