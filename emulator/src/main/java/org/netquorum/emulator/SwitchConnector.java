@@ -62,7 +62,7 @@ final class SwitchConnector {
       silenceNanos = Math.min(silenceNanos, target.getSilenceNanos(nowNanos));
       connectionCount += target.isExpectedToWork(nowNanos) ? 1 : 0;
     }
-    if (connectionCount > 1 || awaitsDial) {
+    if (connectionCount > 1) {
       redundantNanos = nowNanos;
     }
     boolean silent =
@@ -72,7 +72,8 @@ final class SwitchConnector {
     }
     fallback.probeConnection(nowNanos, silent);
     boolean unanswered = silenceNanos > 2 * SILENCE_PROBE_NANOS && !awaitsDial;
-    if (unanswered || nowNanos - redundantNanos > BACKOFF_NANOS) {
+    // The limit on dials postpones the fallback, but does not restart its backoff.
+    if (unanswered || (nowNanos - redundantNanos > BACKOFF_NANOS && !awaitsDial)) {
       fallbackNeededNanos = nowNanos;
       // Beside a responsive master, an established fallback is an idle standby.
       if (unanswered || !fallback.isEstablished()) {
