@@ -6,14 +6,21 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.netquorum.emulator.ClusterFile.ControllerEntry;
 import org.netquorum.inventory.Inventory;
 
-/** Chooses the controllers of each switch: two in its region and one in the nearest other. */
+/**
+ * Chooses the controllers of each switch: two in its region and one in any other that is near
+ * enough, as docs/deployment.md advises.
+ */
 final class ControllerSelector {
   static final int TARGET_COUNT = 3;
+
+  /** Half of a round trip of 100 ms. */
+  private static final long MAX_TARGET_DELAY_NANOS = 50_000_000;
 
   private final Inventory inventory;
   private final List<ControllerEntry> controllers;
@@ -44,20 +51,29 @@ final class ControllerSelector {
   /** Returns the indexes of all controllers: the switch's regular targets, then its fallbacks. */
   int[] orderControllers(int switchIndex) {
     String homeRegion = getHomeRegion(switchIndex);
+    int ordinal = ordinals[switchIndex];
     List<String> orderedRegions = new ArrayList<>(regions);
     Collections.rotate(orderedRegions, -regions.indexOf(homeRegion));
     orderedRegions.sort(Comparator.comparingLong(region -> getDelayNanos(homeRegion, region)));
-    List<Integer> order = listControllers(homeRegion, ordinals[switchIndex]);
+    List<Integer> order = listControllers(homeRegion, ordinal);
     int localCount = order.size();
-    int cycle = ordinals[switchIndex] / localCount;
     // Varying the second and third targets spreads a failed owner's switches over all the others.
-    Collections.rotate(order.subList(1, localCount), -cycle);
+    Collections.rotate(order.subList(1, localCount), -ordinal / localCount);
+    List<Integer> remoteIndexes = new ArrayList<>();
+    int nearCount = 0;
     for (String region : orderedRegions.subList(1, regions.size())) {
-      order.addAll(listControllers(region, ordinals[switchIndex] + cycle));
+      remoteIndexes.addAll(listControllers(region, 0));
+      if (nearCount == 0 || getDelayNanos(homeRegion, region) <= MAX_TARGET_DELAY_NANOS) {
+        nearCount = remoteIndexes.size();
+      }
     }
-    if (localCount >= TARGET_COUNT && order.size() > localCount) {
-      Collections.swap(order, TARGET_COUNT - 1, localCount);
-    }
+    Collections.rotate(
+        remoteIndexes.subList(0, nearCount), -(ordinal + ordinal / Math.max(1, nearCount)));
+    order.addAll(Math.min(localCount, TARGET_COUNT - 1), remoteIndexes);
+    // The shared address balances its connections over all controllers.
+    Collections.shuffle(
+        order.subList(Math.min(TARGET_COUNT, order.size()), order.size()),
+        new SplittableRandom(switchIndex));
     return order.stream().mapToInt(Integer::intValue).toArray();
   }
 
