@@ -102,6 +102,8 @@ The objection of the first table still holds: this load can move with the switch
 
 With 64 loops the failure detector lost that controller at times, so its roles came and went, and the verdict reached the others only after about 8 s. That run missed the limit of 1.5 times the calm p99. The scenario then got 32 loops,
 with which the controller stays alive, as the national ones did. That weakened the test, and it has 64 again.
+On 3 cores and 7a2d1c8d, two runs with 64 loops had a p99 of 284 against a calm 193 ms, and 243 against 91, which misses the limit. A control whose loops starved no thread missed it too, with 307 against 138, since they take a third of those cores.
+So the scenario needs more cores. In the second run the controller lost its switches after 1.7 s, and no request failed.
 The verdict takes 5 s, so it misses the 3 s that the other slow hosts meet, and the p99 until then was 2.5 s.
 
 Two runs of a sixth of the standard run, which saturate their cores, degraded nobody: no feed was late for five consecutive seconds. Neither the national case nor the logs of the standard run were examined with this change.
