@@ -1,6 +1,7 @@
 package org.netquorum.reservation.admission;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -39,6 +40,14 @@ final class PathSearchQueue {
   private static final int MAX_WAITING_PREEMPTION_COUNT = 1 << 16;
 
   /**
+   * On a busy host, the two hand-offs between threads take much longer than a preemptive search. A
+   * batch ends at either limit.
+   */
+  private static final int PREEMPTION_BATCH_SIZE = 32;
+
+  private static final long PREEMPTION_BATCH_NANOS = 2_000_000L;
+
+  /**
    * A repeated search shows that concurrent ones choose the same links. It starts at once and
    * counts as this many searches, so contention stops new ones until the losers are decided.
    */
@@ -58,9 +67,9 @@ final class PathSearchQueue {
   private final Window restorationWindow = new Window(RESTORATION_WINDOW_SIZE);
 
   /** The searches of {@link #trySearchForPreemption} that have not started. */
-  private final ArrayDeque<Runnable> waitingPreemptions = new ArrayDeque<>();
+  private final ArrayDeque<Search<?>> waitingPreemptions = new ArrayDeque<>();
 
-  private int runningPreemptionCount;
+  private int runningBatchCount;
 
   PathSearchQueue(Scheduler scheduler, Executor searchPool, PathSearch pathSearch) {
     this.scheduler = scheduler;
@@ -113,31 +122,48 @@ final class PathSearchQueue {
     }
     Search<T> search = new Search<>(pending, computation, onResult, onFailure);
     if (pending.searchCount++ > 0) {
-      waitingPreemptions.addFirst(() -> runPreemptiveSearch(search));
+      waitingPreemptions.addFirst(search);
     } else {
-      waitingPreemptions.addLast(() -> runPreemptiveSearch(search));
+      waitingPreemptions.addLast(search);
     }
     startPreemptiveSearches();
     return true;
   }
 
   private void startPreemptiveSearches() {
-    while (!waitingPreemptions.isEmpty() && runningPreemptionCount < RESTORATION_WINDOW_SIZE) {
-      runningPreemptionCount++;
-      searchPool.execute(waitingPreemptions.removeFirst());
+    while (!waitingPreemptions.isEmpty() && runningBatchCount < RESTORATION_WINDOW_SIZE) {
+      ArrayDeque<Search<?>> batch = new ArrayDeque<>();
+      while (!waitingPreemptions.isEmpty() && batch.size() < PREEMPTION_BATCH_SIZE) {
+        batch.add(waitingPreemptions.removeFirst());
+      }
+      runningBatchCount++;
+      searchPool.execute(() -> runPreemptiveSearches(batch));
     }
   }
 
   /** Runs in the search pool. */
-  private <T> void runPreemptiveSearch(Search<T> search) {
-    long deadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
-    T result = computeResult(search, deadlineNanos);
+  private void runPreemptiveSearches(ArrayDeque<Search<?>> batch) {
+    long startNanos = scheduler.getNanos();
+    List<Runnable> reports = new ArrayList<>();
+    do {
+      reports.add(runPreemptiveSearch(batch.removeFirst()));
+    } while (!batch.isEmpty() && scheduler.getNanos() - startNanos < PREEMPTION_BATCH_NANOS);
     scheduler.execute(() -> {
-      runningPreemptionCount--;
-      search.pending().searchDeadlineNanos = deadlineNanos;
-      reportResult(search, result);
+      batch.reversed().forEach(waitingPreemptions::addFirst);
+      reports.forEach(Runnable::run);
+      runningBatchCount--;
       startPreemptiveSearches();
     });
+  }
+
+  /** Runs in the search pool, and returns the task that reports the result. */
+  private <T> Runnable runPreemptiveSearch(Search<T> search) {
+    long deadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
+    T result = computeResult(search, deadlineNanos);
+    return () -> {
+      search.pending().searchDeadlineNanos = deadlineNanos;
+      reportResult(search, result);
+    };
   }
 
   /** Runs in the search pool. */
