@@ -76,7 +76,7 @@ class MassPreemptionTest {
   void winnersWhoseSearchesQueueAreRestoredWithoutGoingDown() {
     startWithFullDetour(600);
     reservePaths("gold", 600, "cb", 1, 0);
-    cluster.leaderSearchNanos = 5_000_000;
+    cluster.leaderSearchNanos = 40_000_000;
     cluster.setLinkState(0, LinkState.DOWN);
     for (int step = 0; step < 100; step++) {
       cluster.advanceMillis(10);
@@ -106,16 +106,26 @@ class MassPreemptionTest {
     for (int index = 0; index < 4; index++) {
       cluster.advanceMillis(4000);
       assertEquals(0, listDownRecords("gold").size());
-      ReservationRecord victim = getRecord("bulk" + index);
-      cluster
-          .replicas
-          .getLast()
-          .manager
-          .getInstallListener()
-          .onIngressConfirmed(victim.slot(), LegRole.FORWARD_PRIMARY, victim.revision());
+      confirmRecord("bulk" + index);
     }
     cluster.advanceMillis(100);
     assertEquals(4, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void unconfirmedVictimOfAnAdmittedWinnerDoesNotReturnWhileAnotherWinnerWaits() {
+    startWithFullDetour(2);
+    reservePaths("gold", 2, "cb", 1, 0);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    confirmRecord("bulk1");
+    cluster.advanceMillis(3000);
+    assertEquals(1, cluster.getBookedMbps(1));
+    assertEquals(2, listDownRecords("bulk").size());
+    confirmRecord("bulk0");
+    cluster.advanceMillis(100);
+    assertEquals(2, cluster.getBookedMbps(1));
   }
 
   @Test
@@ -186,6 +196,16 @@ class MassPreemptionTest {
           .toList()
           .forEach(cluster::await);
     }
+  }
+
+  private void confirmRecord(String id) {
+    ReservationRecord record = getRecord(id);
+    cluster
+        .replicas
+        .getLast()
+        .manager
+        .getInstallListener()
+        .onIngressConfirmed(record.slot(), LegRole.FORWARD_PRIMARY, record.revision());
   }
 
   private ReservationRecord getRecord(String id) {

@@ -209,7 +209,18 @@ public final class LinkBookings {
 
   /** Returns whether the forward {@code link} has the bandwidth in each direction of the path. */
   public boolean hasCapacity(int link, PathRequirement path) {
-    return hasCapacity(link, path, 0, 0);
+    return hasCapacity(link, path, 0, 0)
+        && !reclaimsHeldBandwidth(link, path)
+        && !(path.isBidirectional() && reclaimsHeldBandwidth(link ^ 1, path));
+  }
+
+  /** A path shares its record's retiring booking, unless a preemption waits for that bandwidth. */
+  private boolean reclaimsHeldBandwidth(int link, PathRequirement path) {
+    return getHeldMbps(link) > 0
+        && path.stored() != null
+        && getReservedMbps(link) + getHeldMbps(link) + path.bandwidthMbps()
+            > inventory.getCapacityMbps(link)
+        && !Ints.contains(path.stored().getCurrentLinks(), link);
   }
 
   /** Like {@link #hasCapacity(int, PathRequirement)}, with extra bandwidth per direction. */
