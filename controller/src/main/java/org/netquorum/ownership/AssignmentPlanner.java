@@ -71,19 +71,28 @@ final class AssignmentPlanner {
         || !orphanedSinceNanos.isEmpty();
   }
 
-  AssignmentRound planRound(Inventory inventory, List<ControllerStatus> statuses, long nowNanos) {
+  /** While there are {@code pendingRounds}, it plans only other switches that need an owner. */
+  AssignmentRound planRound(
+      Inventory inventory,
+      List<ControllerStatus> statuses,
+      List<AssignmentRound> pendingRounds,
+      long nowNanos) {
     backoffs.removeExpiredLosses(nowNanos);
     var round = new AssignmentRound(inventory, owners, ownerIndex, statuses, backoffs, nowNanos);
     if (canDedicateLeader(statuses, inventory.getSwitchCount())) {
       round.setDedicatedLeader(leaderId);
     }
     bulkConnections.updateConnections(statuses, inventory.getSwitchCount(), nowNanos);
+    BitSet unserved = findUnservedSwitches(round, statuses, inventory.getSwitchCount());
+    pendingRounds.forEach(pending -> round.addPendingRound(pending, unserved));
     replaceOwners(
         round,
-        findUnservedSwitches(round, statuses, inventory.getSwitchCount()),
+        unserved,
         statuses.stream().anyMatch(status -> status.state() == State.FAILED),
         nowNanos);
-    rebalancer.planMoves(round, statuses, inventory.getSwitchCount(), nowNanos);
+    if (pendingRounds.isEmpty()) {
+      rebalancer.planMoves(round, statuses, inventory.getSwitchCount(), nowNanos);
+    }
     nextBackoffEndNanos = backoffs.findNextEndNanos(nowNanos);
     plannedRevision = inventory.getRevision();
     return round;

@@ -102,6 +102,17 @@ final class AssignmentRound {
     return controller.member().id() == dedicatedLeaderId;
   }
 
+  /**
+   * Counts the switches of {@code pending}, which is not yet applied, toward their new owners, and
+   * removes them from {@code candidates}.
+   */
+  void addPendingRound(AssignmentRound pending, BitSet candidates) {
+    pending.assignments.forEach((id, assignment) -> {
+      switchCounts[id] += assignment.getSwitchIndexesCount();
+      assignment.getSwitchIndexesList().forEach(candidates::clear);
+    });
+  }
+
   int getChangeCount() {
     return keys.size();
   }

@@ -1,6 +1,7 @@
 package org.netquorum.ownership;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,14 +20,45 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs on the log's leader: plans owner changes from the controllers' reports and proposes them,
- * one command at a time. It affects liveness only; the state machine orders competing commands.
+ * Runs on the log's leader: plans owner changes from the controllers' reports and proposes them. A
+ * switch is in one outstanding command at most. It affects liveness only; the state machine orders
+ * competing commands.
  */
-final class OwnerAssigner implements ProposalTracker.Proposer {
+final class OwnerAssigner {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnerAssigner.class);
 
   /** After a longer gap between ticks, the queued reports are old and leadership may be lost. */
   private static final long PAUSE_THRESHOLD_NANOS = 1_000_000_000;
+
+  /** After this time, the switches that need an owner no longer wait for an earlier command. */
+  private static final long PIPELINING_DELAY_NANOS = 300_000_000;
+
+  private static final int MAX_PROPOSAL_COUNT = 8;
+
+  /** Once it is in the log, only a change of leader loses it, however slow its commit. */
+  private final class Proposal implements ProposalTracker.Proposer {
+    final AssignmentRound round;
+    final ByteString command;
+
+    /** Its position in the log, or 0 until it is appended. */
+    long index;
+
+    Proposal(AssignmentRound round, ByteString command) {
+      this.round = round;
+      this.command = command;
+    }
+
+    @Override
+    public boolean isAwaited(long proposalId) {
+      return index == 0 && proposals.contains(this);
+    }
+
+    @Override
+    public void onLost() {
+      proposals.remove(this);
+      plannedStatuses = List.of();
+    }
+  }
 
   private final ReplicatedLog log;
   private final ReservationTable reservations;
@@ -36,14 +68,8 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
   private final ProposalTracker tracker;
   private List<ControllerStatus> plannedStatuses = List.of();
 
-  /** The id of the outstanding command, or 0. */
-  private long awaitedProposalId;
-
-  private ByteString awaitedCommand = ByteString.EMPTY;
-
-  /** The position of the outstanding command in the log, or 0 until it is appended. */
-  private long awaitedIndex;
-
+  private final List<Proposal> proposals = new ArrayList<>();
+  private long proposedNanos;
   private Map<String, ControllerStatus.State> loggedStates = Map.of();
 
   OwnerAssigner(
@@ -67,29 +93,19 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
     return reports.addReport(senderId, report, nowNanos);
   }
 
-  /** The outstanding command, if any, was applied or can no longer be expected. */
-  void clearProposal() {
-    awaitedProposalId = 0;
-    awaitedCommand = ByteString.EMPTY;
-    awaitedIndex = 0;
+  void onOwnersChanged() {
     plannedStatuses = List.of();
   }
 
-  /** Once the command is in the log, only a change of leader loses it, however slow its commit. */
+  void onLeaderChanged() {
+    proposals.clear();
+    plannedStatuses = List.of();
+  }
+
   void onAppended(long index, ByteString command) {
-    if (awaitedProposalId != 0 && command.equals(awaitedCommand)) {
-      awaitedIndex = index;
-    }
-  }
-
-  @Override
-  public boolean isAwaited(long proposalId) {
-    return proposalId == awaitedProposalId && awaitedIndex == 0;
-  }
-
-  @Override
-  public void onLost() {
-    clearProposal();
+    proposals.stream()
+        .filter(proposal -> command.equals(proposal.command))
+        .forEach(proposal -> proposal.index = index);
   }
 
   void onTick(long nowNanos) {
@@ -105,15 +121,22 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
     List<ControllerStatus> statuses =
         reports.assessMembers(log.getMembers(), log.getVoters(), nowNanos);
     logStates(statuses);
-    if (awaitedIndex != 0 && log.getAppliedIndex() >= awaitedIndex) {
-      clearProposal();
+    if (proposals.removeIf(
+        proposal -> proposal.index != 0 && proposal.index <= log.getAppliedIndex())) {
+      plannedStatuses = List.of();
     }
-    if (awaitedProposalId != 0
+    if (proposals.size() >= MAX_PROPOSAL_COUNT
+        || (!proposals.isEmpty() && nowNanos - proposedNanos < PIPELINING_DELAY_NANOS)
         || (statuses.equals(plannedStatuses)
             && !planner.isDue(reservations.getInventory(), nowNanos))) {
       return;
     }
-    AssignmentRound round = planner.planRound(reservations.getInventory(), statuses, nowNanos);
+    AssignmentRound round =
+        planner.planRound(
+            reservations.getInventory(),
+            statuses,
+            proposals.stream().map(proposal -> proposal.round).toList(),
+            nowNanos);
     plannedStatuses = round.getChangeCount() == 0 ? statuses : List.of();
     if (round.getChangeCount() == 0) {
       return;
@@ -121,8 +144,9 @@ final class OwnerAssigner implements ProposalTracker.Proposer {
     ByteString command = round.encodeCommand(log.getAppliedIndex());
     if (log.propose(StateClass.OWNERSHIP, round.getKeys(), command)
         == ReplicatedLog.Admission.ACCEPTED) {
-      awaitedCommand = command;
-      awaitedProposalId = tracker.trackProposal(WorkClass.OWNERSHIP, this);
+      proposals.add(new Proposal(round, command));
+      proposedNanos = nowNanos;
+      var _ = tracker.trackProposal(WorkClass.OWNERSHIP, proposals.getLast());
       LOGGER.info(
           "Proposed new owners for {} switches: {}",
           round.getChangeCount(),

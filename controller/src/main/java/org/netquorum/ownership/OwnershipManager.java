@@ -77,7 +77,7 @@ public final class OwnershipManager implements ConnectionListener {
       channel.setReceiver(
           (senderId, message) -> receiveReport(senderId, ControllerReport.parseFrom(message)));
       owners.addListener(changed -> {
-        assigner.clearProposal();
+        assigner.onOwnersChanged();
         loadMonitor.onOwnersChanged(changed, scheduler.getNanos());
       });
       log.addListener(
@@ -94,7 +94,7 @@ public final class OwnershipManager implements ConnectionListener {
             @Override
             public void onLeaderChanged() {
               loadMonitor.onLeaderChanged();
-              assigner.clearProposal();
+              assigner.onLeaderChanged();
               nextReportNanos = 0;
               scheduler.execute(OwnershipManager.this::sendReport);
             }

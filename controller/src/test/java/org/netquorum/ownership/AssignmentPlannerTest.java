@@ -166,7 +166,7 @@ class AssignmentPlannerTest {
     for (int step = 0; step < 20; step++) {
       statuses.getLast().connectedSwitches().set(REGION_COUNT * step + REGION_COUNT - 1);
       nowNanos += 500_000_000;
-      AssignmentRound round = planner.planRound(inventory, statuses, nowNanos);
+      AssignmentRound round = planner.planRound(inventory, statuses, List.of(), nowNanos);
       owners.apply(++roundCount, round.encodeCommand(roundCount - 1));
     }
     assertEquals(1, owners.getOwner(1).epoch());
@@ -248,7 +248,8 @@ class AssignmentPlannerTest {
   private List<Integer> applyRounds(int count) {
     List<Integer> batchSizes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      AssignmentRound round = planner.planRound(inventory, statuses, ++roundCount * 1_000_000_000L);
+      AssignmentRound round =
+          planner.planRound(inventory, statuses, List.of(), ++roundCount * 1_000_000_000L);
       if (round.getChangeCount() > 0) {
         owners.apply(roundCount, round.encodeCommand(roundCount - 1));
         batchSizes.add(round.getChangeCount());

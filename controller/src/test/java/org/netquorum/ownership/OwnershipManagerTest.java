@@ -340,7 +340,7 @@ class OwnershipManagerTest {
   }
 
   @Test
-  void commandIsProposedOnceHoweverSlowItsCommit() {
+  void slowCommandIsProposedOnceAndDelaysNoLaterFailover() {
     startCluster(SMALL_SWITCH_COUNT);
     List<Long> commandIndexes = new ArrayList<>();
     getLeader()
@@ -358,11 +358,16 @@ class OwnershipManagerTest {
             });
     deployment.setDropFilter((_, _, topic, message) -> PeerMessages.carriesEntries(topic, message));
     listFollowers().getFirst().killProcess();
-    advanceMillis(2_500);
+    advanceMillis(1_500);
+    assertEquals(1, commandIndexes.size());
+    disconnectOwner(
+        listSwitches().filter(index -> getOwner(index).isLeader()).findFirst().orElseThrow());
+    advanceMillis(1_000);
+    assertEquals(2, commandIndexes.size());
     deployment.setDropFilter(null);
     advanceMillis(1_000);
     assertOwnersAreRunningAndConnected();
-    assertEquals(1, commandIndexes.size());
+    assertEquals(2, commandIndexes.size());
   }
 
   @Test
