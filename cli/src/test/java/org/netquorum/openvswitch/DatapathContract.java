@@ -1,9 +1,11 @@
 package org.netquorum.openvswitch;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.openvswitch.DiamondNetwork.*;
 import static org.netquorum.openvswitch.Frames.*;
 import static org.netquorum.operations.Polling.waitUntil;
@@ -63,7 +65,7 @@ import org.netquorum.openvswitch.Testbed.FrameStream;
 abstract class DatapathContract {
   static final Match TO_H2 = Match.newBuilder().setInPort(H1_PORT).setEgressPort(H2_PORT).build();
   static final Match VLAN_7_TO_H2 = TO_H2.toBuilder().setVlan(7).build();
-  private static final Match TO_H3 = TO_H2.toBuilder().setEgressPort(H3_PORT).build();
+  static final Match TO_H3 = TO_H2.toBuilder().setEgressPort(H3_PORT).build();
   private static final Match H4_TO_H3 = TO_H3.toBuilder().setInPort(H4_PORT).build();
 
   /** 0.85 Mbit/s, which conforms to a reservation of 1 Mbit/s. */
@@ -268,7 +270,7 @@ abstract class DatapathContract {
     }
   }
 
-  private void setOverlapSupport(boolean isSupported) {
+  void setOverlapSupport(boolean isSupported) {
     Node.Builder source = Node.newBuilder().setId("s1").setSupportsOverlappingPrefixes(isSupported);
     client.loadTopology(Topology.newBuilder().addNodes(source).build());
   }
@@ -414,8 +416,13 @@ abstract class DatapathContract {
     addForeignRule(
         "s1", "table=100,udp,in_port=%d,actions=move:udp_src->reg0[0..15]".formatted(H4_PORT));
     fillFlowCache(flowCount);
-    // Each change empties the cache of a switch with a purge rule.
-    boolean isPurged = network.listStaticRules("s1").toString().contains("pkt_mark");
+    // Each change empties the cache of a switch with a purge rule, so only defective ones have it.
+    boolean isPurged =
+        datapath != Datapath.KERNEL
+            && testbed
+                .runScript("s1", "ovs-vswitchd --version")
+                .matches("(?s).* (2\\.17\\.[0-7]|3\\.0\\.[0-4]|3\\.1\\.[0-2]|3\\.2\\.0)\\s.*");
+    assertEquals(isPurged, network.listStaticRules("s1").toString().contains("pkt_mark"));
     List<Long> installationMillis = new ArrayList<>();
     for (int vlan = 1; vlan <= 10; vlan++) {
       byte[] frame = createFrame("8100%04x".formatted(vlan));
@@ -438,7 +445,16 @@ abstract class DatapathContract {
       waitUntil(() -> client.release(release), ReleaseResponse::getConfirmed);
       assertDropped(frame);
     }
-    assertTrue(isPurged || network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
+    Executable retention =
+        () -> assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
+    if (isPurged) {
+      expectFailure("OUTAGE-610", "the cache has lost flows", retention);
+      // No purge may follow without a change.
+      fillFlowCache(flowCount);
+      testbed.runScript(
+          "s1", "for round in {1..10}; do ovs-appctl -t $PWD/control.sock revalidator/wait; done");
+    }
+    assertAll(retention);
     System.out.printf(
         "INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
   }
@@ -447,9 +463,6 @@ abstract class DatapathContract {
     for (int attempt = 0; network.countCachedFlows("s1") < flowCount; attempt++) {
       assertTrue(attempt < 30, "cached flows: " + network.countCachedFlows("s1"));
       testbed.sendFlows("h4", flowCount);
-      if (network.countCachedFlows("s1") >= flowCount) {
-        return;
-      }
       // Each round raises the limit of the cache by 1,000 flows.
       testbed.runScript(
           "s1",

@@ -35,15 +35,23 @@ final class Frames {
 
   /** Returns a full-size frame whose tags and Ethernet type are {@code headersHex}. */
   static byte[] encodeFrame(String headersHex) {
+    return encodeFrame(headersHex, DiamondNetwork.H2_ADDRESS);
+  }
+
+  static byte[] createFrameTo(String destination) {
+    return encodeFrame("0800", destination);
+  }
+
+  private static byte[] encodeFrame(String headersHex, String destination) {
     String addressesHex = (DiamondNetwork.H2_MAC + DiamondNetwork.H1_MAC).replace(":", "");
     byte[] headers = HexFormat.of().parseHex(addressesHex + headersHex);
     return ByteBuffer.allocate(headers.length + PACKET_BYTES)
         .put(headers)
-        .put(encodePacket())
+        .put(encodePacket(destination))
         .array();
   }
 
-  private static byte[] encodePacket() {
+  private static byte[] encodePacket(String destination) {
     // IPv4 with TTL 64, and UDP to the discard port without a checksum.
     ByteBuffer packet =
         ByteBuffer.allocate(PACKET_BYTES)
@@ -51,7 +59,7 @@ final class Frames {
             .putInt(0)
             .putInt(0x40110000)
             .put(Inet4Address.ofLiteral(DiamondNetwork.H1_ADDRESS).getAddress())
-            .put(Inet4Address.ofLiteral(DiamondNetwork.H2_ADDRESS).getAddress())
+            .put(Inet4Address.ofLiteral(destination).getAddress())
             .putInt(0x00090009)
             .putShort((short) (PACKET_BYTES - 20));
     int sum = 0;

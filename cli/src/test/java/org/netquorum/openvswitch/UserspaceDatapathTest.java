@@ -14,6 +14,7 @@ import static org.netquorum.operations.Polling.waitUntil;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,41 @@ class UserspaceDatapathTest extends IsolationContract {
   void portFailureMovesTheReservation(String failureScript, String repairScript) throws Exception {
     assertRestoredAfter(() -> changeNetwork("s2", failureScript, repairScript));
     waitUntil(() -> network.listRules("s2"), List::isEmpty);
+  }
+
+  /** WRONG-55. The defect depends on the order of a revalidation, so there are many pairs. */
+  @Test
+  void addressThatIsReservedAgainInsideAPrefixLeavesItsCachedFlow() throws Exception {
+    setOverlapSupport(true);
+    List<String> subnets = IntStream.rangeClosed(1, 10).mapToObj(index -> "10.0." + index).toList();
+    reservePrefix("10.0.0.0/24", TO_H3);
+    subnets.forEach(subnet -> reservePrefix(subnet + ".0/24", TO_H3));
+    subnets.forEach(subnet -> reservePrefix(subnet + ".1/32", TO_H2));
+    // The datapath searches its flows of /24 first if they are the older and busier ones.
+    startFlow("10.0.0.9", /* framesPerSecond= */ 300);
+    for (String subnet : subnets) {
+      startFlow(subnet + ".1", /* framesPerSecond= */ 10);
+    }
+    subnets.forEach(subnet -> releaseReservation(client, subnet + ".1"));
+    for (String subnet : subnets) {
+      startFlow(subnet + ".9", /* framesPerSecond= */ 10);
+    }
+
+    subnets.forEach(subnet -> reservePrefix(subnet + ".1/32", TO_H2));
+    for (String subnet : subnets) {
+      assertDelivered("h2", Frames.createFrameTo(subnet + ".1"));
+    }
+  }
+
+  private void reservePrefix(String prefix, Match match) {
+    reservePath(prefix.replaceAll("/.*", ""), 1, match.toBuilder().setIpv4Destination(prefix).build());
+  }
+
+  private void startFlow(String destination, int framesPerSecond) throws Exception {
+    FrameStream stream =
+        testbed.startStream("h1", Frames.createFrameTo(destination), framesPerSecond);
+    repairs.add(stream::close);
+    waitUntilSent(stream, 2);
   }
 
   /** LOSS-660. */
