@@ -369,3 +369,22 @@ Another independent model tester read these changes since 9f978fd3, up to ffb99f
 | `failure-scenario` | An extracted function and a new scenario; no threshold changed |
 | `RestorationQueueTest`, `RestorationPacingTest`, a case of `ConflictRepairTest` | Deleted with the reverted design that had added them. No test of 9f978fd3 was lost |
 | Later: `ClientLimitsTest`, `RemovalTest`, `RollingUpgradeTest`, `FailureImpactTest` and their fixtures | Read, not run. The first requests its unread messages only in the cleanup; the others only gain assertions or a case |
+
+## Review of 77f92c15 to 3b428884
+
+A model engineer who wrote none of these changes read them, and wrote the replacements. Nobody else has checked those.
+
+| Test | Verdict | Replacement |
+|---|---|---|
+| `EventHistoryTest` | Weaker: the snapshot's bound rose from 2 to 3 MiB | The old bound. The product now exceeds it only for large events or several tenants, and large events got a bound of their own |
+| `DatapathContract`, the large flow cache | Weaker: the product's own purge rule switched the assertion off, so needless purges passed. The refill also returned before the cache's limit had risen | The datapath and version decide whether the rule must exist. The retention is always asserted; on a defective version it is the expected failure of OUTAGE-610, and must then hold without changes. The old refill |
+| `TopologyChangeBufferTest` | Weaker: the slow controller clock was gone, and such a watch was silent for a second before each replacement | The client replaces it earlier. With the old 0.9% for 1,000 s, every message arrives with its exact age. The old age of 100 ms cannot return, since a growing delay looks the same (WRONG-741) |
+| `IdentifierReuseTest` | Slightly weaker: any higher confirmed revision passed. The reversed `matchesRevision` is WRONG-651, and a new case keeps the old assertion at version 4 | The exact revision |
+| The replacement of OUTAGE-58's script | Weaker: it compared the epochs, but did not show that the switches accept them | A new reservation must be `INSTALLED` and deliver, and no controller may report a problem. It stays a simulation with an injected clock |
+| `StandbyTest` | As strict. OUTAGE-675 changed both outcomes; the resize that the first case tested is still there | |
+| `Convergence` | Stricter: a missing standby path also fails if it fits by preemption | |
+| `PathFormTest`, `SwitchBookingsTest` | As strict: limit and headroom both rose by one, and a case of each fails if one more entry is usable. The MTU of 1516 is LOSS-640, and 1512 has its own row | |
+| `FullTableRecoveryTest` | As strict: 15 entries beside the static rules, as before. The undeclared limit is unchanged | |
+| `ConsoleTest`, the tenant | As strict. The call of a deleted script function is gone, but the page must still show nothing as healthy, now also after the path has loaded | |
+| `MovePlanTest` | Stricter: the same rule is refused with a more exact reason, and unknown actions have cases of their own | |
+| `PreemptionTest` | Justified by WRONG-672: the reason changed, and the victim returns 1.5 s later, since its hold outlasts the call. The assertions on the state are the same | |

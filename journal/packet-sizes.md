@@ -28,8 +28,8 @@ OpenFlow 1.3 reports no MTU, and an access port returns no probe. So the size of
 **Formats.** The report of a switch keeps the three MTU classes that release 0.4.0 reads, and has the exact size in a new field. Without it, a class means what it meant in 0.4.0. So nothing waits for `finalize-upgrade`, which an upgrade from 0.3.0 requires.
 The API's `verified_mtu` is unchanged.
 
-**Cost.** A link of 1530 gets six probes of 1604 bytes that fail, once per owner and carrier loss, and then one probe per round as before. An unlimited link, as in the emulator, gets one probe of 9,242 bytes instead.
+**Cost.** A link of 1530 gets six probes of 1604 bytes that fail, once per owner and carrier loss, and then one more per round. An unlimited link, as in the emulator, gets one probe of 9,242 bytes instead.
 Only a link that restricts segments is measured in every round. A report has up to one more byte per port.
 
 **What remains.** On a link for jumbo packets other than 9,000 bytes, a new reservation needs the documented 12 bytes, and so does one that returns from `DOWN`, which has forgotten its form. No fault shows a lack of them.
-A link that is raised from a sufficient MTU, or lowered from 9242 or more to 1526 or more, is measured again only after a carrier loss or a change of owner. A new link of 9004 can get segments in its first 250 ms; they convert back after 10 s.
+A link that is [raised](bugs/LOSS-640-jumbo-packets.md) is noticed in the next round. One that is lowered from 9242 or more to 1526 or more is measured again only after a carrier loss or a change of owner. A new link of 9004 can get segments in its first 250 ms; they convert back after 10 s.

@@ -15,4 +15,6 @@
 **Cost.** One round trip to the caller for each renewal, and at most four renewals. Writes with a fence, and those that are not superseded, pay nothing.
 
 **Still open.** An independent model tester of this fix closed an HTTPS connection gracefully, and the abandoned write undid a later one in 14 of 40 trials. The `close_notify`, or the FIN of a half-close, is lost and awaits its retransmission, while the open socket acknowledges the probe.
-That acknowledgement has a sequence number beyond the hole, which `TCP_INFO` does not show. Not yet tried: renewing no fence in HTTP/1 once the controller has missed its peers since the arrival. `known-issues/run LOSS-601` shows it with a half-close.
+That acknowledgement has a sequence number beyond the hole, which `TCP_INFO` does not show. `known-issues/run LOSS-601` shows it with a half-close.
+
+A [second attempt](../caller-probes.md#second-attempt-the-lost-half-close) found a fix that needs `CAP_NET_ADMIN`, and showed that without it every fix refuses callers that wait. It also found [LOSS-815](LOSS-815-unread-close-notify.md).

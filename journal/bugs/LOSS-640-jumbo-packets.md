@@ -16,5 +16,9 @@
 | A new path, and one that 0.4.0 has converted, on a link of 9004 | Fixed: one label |
 | Two tags on a link of 1512 to 1515 | Fixed: no conversion |
 
-**What remains.** An independent model tester of the data plane raised a link from 1530 to 9004 without a carrier loss. A reservation made 75 s later was `INSTALLED`, and delivered 0 of 50 packets of 9,000 bytes, since `PortProber.isMtuFinal` ends the measurements at a sufficient MTU.
-Expected failure: `LinkProbeTest.mtuThatIsRaisedWithoutACarrierLossIsNotMeasured`.
+**A raised MTU.** An independent model tester of the data plane raised a link from 1530 to 9004 without a carrier loss. A reservation made 75 s later was `INSTALLED`, and delivered 0 of 50 packets of 9,000 bytes, since a sufficient MTU was never measured again.
+Each round on a link below 9004 now has a second probe, of 1604 or 9004 bytes, whose return starts a measurement. Paths get one label within a round and 10 s. Test: `LinkProbeTest.pathGetsOneLabelOnceItsLinkIsRaisedWithoutACarrierLoss`, which replaces the expected failure.
+It costs one oversized frame per port and minute on such links, which equipment counts as an error. The start of a cluster and links from 9004 get no further probe.
+
+**What remains.** A link that is lowered from 9242 or more to 9004 keeps its segments. Noticing that takes a probe of 9,242 instead of 1,526 bytes in each round of every such link, after padded probes had just overloaded large clusters (OUTAGE-800).
+Expected failure: `LinkProbeTest.largestMtuThatIsLoweredWithoutACarrierLossIsNotMeasured`. Other sizes of jumbo packets cannot be known, since OpenFlow reports no access MTU.

@@ -7,7 +7,7 @@
 **Cause.** All tenants shared one ring per class, limited to 2 MiB. A changed list stored the first 1,100 characters of both versions.
 
 **Fix** (version 5). Each tenant has its own ring of writes and of restorations (`TenantRings`). They share the limit, and only the largest ring loses events, so a tenant within an equal share loses none. `discarded_until` is now that of the tenant's own rings.
-A page is an eighth of its ring, from 256 bytes to 62 KiB, so 5,000 tenants do not need 5,000 full pages. A long list stores only the elements that differ. The least limit of both classes is 3 MiB, or 125 bytes for each of 25,000 events.
+A page is an eighth of its ring, from 256 bytes to 62 KiB, so 5,000 tenants do not need 5,000 full pages. A long list stores only the elements that differ. The least limit of both classes stays 2 MiB, and rises to 3 MiB, or 125 bytes for each of 25,000 events, while the rings hold fewer than 32,768 events each.
 
 | Option | Verdict |
 |---|---|

@@ -54,9 +54,29 @@ so it moved from the known issues to the assumptions. Its script stays as the te
 | The operator, or an outside service, as the witness of each cold start | Sound, but it ends recovery without repair, and the operator has to make the same distinction |
 | Expiring images: a host that was off for long waits for the operator | A timer, on clocks that are never compared. A young image passes |
 
-Two features would narrow the damage without ending the case. Both are sound, and neither was built, since each changes stored state of a delicate protocol:
+Two features would narrow the damage without ending the case. Both are sound, and neither was built then, since each changes stored state of a delicate protocol:
 
 - **Raise all epochs by a margin at each membership change.** By the code, a change raises only the epochs of switches that move, so a fork's takeovers can equal or pass those of the survivors, and it then deletes their rules. With the margin, a running switch that the survivors have fenced refuses the fork,
   which then confirms nothing. It still acknowledges commits. The cost is a new fence and listing of every switch per change, and the margin must stay below the clock floor of a restore (OUTAGE-58).
 - **The receipts above,** so that a fork with its own secret exits too. That limit is not an indistinguishable case, but it arises only after the assumption is broken, and both sides report it: `forkThatRemovedAMemberIsReportedOnBothSides` is new.
   The receipts must be in the log, since the survivors restart and change while the images are off. Nothing simpler works: a controller that the fork removed knows all that the survivors share with it, so only state that is private to a member tells them apart.
+
+## The margin of epochs (cluster version 5)
+
+The joint entry of a membership change raises the lower bound of all epochs to 2^20 above the highest one. Snapshots already store that bound for recoveries, so no format changed.
+Every later assignment exceeds it. `EpochRenewer` lets each owner assign its other switches to itself again, with the usual compare-and-set.
+
+| Option | Verdict |
+|---|---|
+| Raise every epoch in the entry itself | Every switch is fenced and listed at once, like a failure of all controllers |
+| Only raise the bound | Protects a switch once a survivor takes it over. Run: the fork deleted the rules of switches that the added members had not reached |
+| The leader adds the margin to owners that are older than the change | A command that was planned before the change, and applied after it, would hide a switch for good |
+| A bound from the clock | Would compete with the bound of a restore. The margin is one second of that clock per change |
+| **Raise the bound, and let each owner renew 32 switches per second** | Chosen |
+
+**Tests.** `EarlierMembershipForkTest`: three members grow to seven, and their images start three times behind a partition. The fork serves its old state, and no packet is lost. Without the renewal, the later reservation loses its rules. A second test checks that version 4 has no margin.
+
+**Cost.** One takeover without a move per switch and change, which writes no rule of a reservation. With 100,000 switches and 48 controllers that takes about 65 s by arithmetic; it was not measured. An owner pauses while its feed or its commits are late.
+
+**What remains.** The fork still acknowledges commits. It can take a switch that is not renewed yet, that has restarted before a survivor fenced it again, or that only a change before version 5 separates from it.
+It also passes the survivors if the operator runs `accept-disks` on it, and can if it changes its own membership as often. The receipts were not built.

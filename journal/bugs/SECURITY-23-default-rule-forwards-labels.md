@@ -15,3 +15,5 @@
 
 **What remains.** OpenFlow 1.3 does not announce a new foreign rule, so it is uncovered until the next listing. A full table refuses the drop rule, which then competes for free entries like the rule of a confirmed path.
 A foreign rule that names MPLS is trusted, and a rule without an Ethernet type that is not below all of those is only reported. `UnknownLabelTest` asserts both reports.
+
+`UnknownLabelTest.foreignRuleAboveTheDropRuleGetsUnknownLabels` is the expected failure for a foreign rule that outranks the drop rule. No priority is left above 65535, and netquorum deletes no foreign rule unasked.

@@ -32,3 +32,6 @@ The port rules are booked while the switch has any portless reservation.
 - Another writer's rule that forwards a restricted port's IPv4 packets to another switch makes them that switch's traffic.
   An independent model tester of the data plane showed it on Open vSwitch: with `NORMAL` in the handoff table, 50 of 50 packets crossed another tenant's portless reservation at the neighbor, whose rule matches link ports too.
   Expected failure: `HostIsolationTest.foreignRuleForwardsARestrictedPortIntoAReservationOfTheNeighbor`.
+
+**A later review** built neither remainder. Treating link ports as restricted closes the second, but takes a static rule per link, and ends all portless IPv4 reservations' traffic that other writers route to their source.
+The first needs one rule per restricted port between the rules that name a port and those that do not, so it changes the priority of every IPv4 ingress rule, on switches that no test can run.

@@ -18,3 +18,6 @@ Ingress rules are overwritten in place, and no egress reads the address. An old 
 **Cost.** One entry. The cached flows of IPv4 ingress and per-hop rules now depend on the source address, so there is one per sending device.
 
 **What remains.** Across a learning bridge, a customer can still use the destination address of another customer's *IPv4* reservation as its source. Those addresses must arrive unchanged, so only an encapsulation could hide them, which is what an Ethernet service is.
+
+**A later review** found a design without encapsulation, and did not build it. The ingress moves the multicast bit of the destination into the label's traffic class and sets it, and the egress moves it back, so no bridge filters the frame. It needs no further rule.
+But both ends must be Open vSwitch, the shared egress rules must change before any ingress does, and a bridge would flood all reserved traffic.

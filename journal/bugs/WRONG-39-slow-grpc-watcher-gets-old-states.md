@@ -28,6 +28,6 @@ and no longer says that nothing is queued for a slow client.
 
 **Remaining.** A client that trusts `age_ms` alone.
 
-**Test.** `TopologyWatchTest.everyMessageHasTheTimeSinceItsOwnWatchStarted`. `known-issues/run WRONG-39` expects old states by `age_ms` (14 in one run), and none with the recipe.
+**Test.** `TopologyWatchTest.everyMessageHasTheTimeSinceItsOwnWatchStarted`. A script, since deleted, saw 14 old states by `age_ms` in one run, and none with the recipe. The expected failure is `TopologyWatchTest.messageThatWaitsInTheClientsLibraryKeepsItsAge`.
 
 **Cost.** 9 bytes per message. With the recipe, the whole scope is sent again at each resumption: about every 35 s, or every second for the slow reader above.

@@ -10,8 +10,8 @@
 
 **Rejected.** The manual's formula with its factor 1.01 gains 10 ms per second, so every watch would repeat its whole scope about twice a minute.
 
-**Limit.** If the controller's clock runs faster, its gain hides as much of the network's delay: 0.36 s per hour at 100 ppm, and never more than that delay. If it runs slower, the ages rise until the watch is repeated (OUTAGE-743).
+**Limit.** If the controller's clock runs faster, its gain hides as much of the network's delay: 0.36 s per hour at 100 ppm, and never more than that delay. If it runs slower, the ages rise, and the watch is repeated once they have been 100 ms above their minimum for 10 s, before any message is withheld: about every 17 minutes at 100 ppm.
 
 **Cost.** Each age includes the round trip to the controller. A client whose round trip to every controller exceeds what the bound of 500 ms leaves gets no messages, and needs long polls.
 
-**Test.** `TopologyChangeBufferTest.ageIncludesEveryDelaySinceTheCall`. It replaces a test that demanded the wrong baseline.
+**Test.** `TopologyChangeBufferTest.ageIncludesEveryDelaySinceTheCall`. It and `slowControllerClockWithholdsNoMessage` replace a test that demanded the wrong baseline.
