@@ -25,3 +25,8 @@ OpenFlow can do neither of the last two, so the controller has no fix. The deplo
 **Test.** `known-issues/run WRONG-55` is expected to fail.
 
 **Since 0.4.0** admission refuses overlapping prefixes on such versions; see [match-overlaps.md](../match-overlaps.md). The script became `DatapathContract.overlappingPrefixesAreAcceptedOnlyOnAFixedVersion`.
+
+**Fixed at cluster version 5.** The conclusion above was wrong: [OpenFlow can purge the cache](../flow-cache-purge.md), and the owner does so after each change on a defective version. That also covers overlaps from before 0.4.0.
+`UserspaceDatapathTest.addressThatIsReservedAgainInsideAPrefixLeavesItsCachedFlow` is the first case above, on 3.1.0 with real packets. With the purges disabled, all 12 frames of one address reached the wrong host; with them it passes. The reroute was not run again.
+
+The versions from 3.1.3 to 3.4 get no purges, since they have the upstream fix of that lookup. None of them was run, so admission still refuses new overlaps below 3.5, and `status` still lists the old ones.
