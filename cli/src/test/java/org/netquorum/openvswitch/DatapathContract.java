@@ -1,11 +1,9 @@
 package org.netquorum.openvswitch;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.openvswitch.DiamondNetwork.*;
 import static org.netquorum.openvswitch.Frames.*;
 import static org.netquorum.operations.Polling.waitUntil;
@@ -445,16 +443,15 @@ abstract class DatapathContract {
       waitUntil(() -> client.release(release), ReleaseResponse::getConfirmed);
       assertDropped(frame);
     }
-    Executable retention =
-        () -> assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
     if (isPurged) {
-      expectFailure("OUTAGE-610", "the cache has lost flows", retention);
+      assertTrue(
+          network.countCachedFlows("s1") < flowCount, "unexpected pass of known issue OUTAGE-610");
       // No purge may follow without a change.
       fillFlowCache(flowCount);
       testbed.runScript(
           "s1", "for round in {1..10}; do ovs-appctl -t $PWD/control.sock revalidator/wait; done");
     }
-    assertAll(retention);
+    assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
     System.out.printf(
         "INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
   }

@@ -84,7 +84,8 @@ class UserspaceDatapathTest extends IsolationContract {
   }
 
   private void reservePrefix(String prefix, Match match) {
-    reservePath(prefix.replaceAll("/.*", ""), 1, match.toBuilder().setIpv4Destination(prefix).build());
+    reservePath(
+        prefix.replaceAll("/.*", ""), 1, match.toBuilder().setIpv4Destination(prefix).build());
   }
 
   private void startFlow(String destination, int framesPerSecond) throws Exception {
