@@ -41,9 +41,10 @@ final class PortProber extends ProbeScheduler.Task {
   /** An older result is checked at once, since a cable may have been moved unnoticed. */
   private static final long MAX_INHERITED_AGE_NANOS = 5000 * MILLISECOND_NANOS;
 
-  /** How long a late far switch delays the verdict on lost probes; it may also have failed. */
-  private static final long FAR_SWITCH_TIMEOUT_NANOS = 5000 * MILLISECOND_NANOS;
+  /** How long late switches delay the verdict on lost probes; the far one may also have failed. */
+  private static final long OVERLOAD_TIMEOUT_NANOS = 5000 * MILLISECOND_NANOS;
 
+  private static final int OVERLOAD_RETRY_MILLIS = 500;
   private static final int ANSWER_POLL_MILLIS = 100;
 
   private static final int FAULT_PERIOD_MILLIS = 2000;
@@ -253,6 +254,9 @@ final class PortProber extends ProbeScheduler.Task {
       scheduleStep(Priority.BACKGROUND, ANSWER_POLL_MILLIS);
     } else if (attemptCount < TIMEOUTS_MILLIS.size()) {
       sendAttempt();
+    } else if (mayLossBeOverload()) {
+      scheduleStep(Priority.BACKGROUND, OVERLOAD_RETRY_MILLIS);
+      repeatProbe(nonce, 0);
     } else if (stage == Stage.MEASURING_MTU) {
       finishMeasurement();
     } else {
@@ -265,12 +269,15 @@ final class PortProber extends ProbeScheduler.Task {
    * here. A padded retry would then add to the delay, and a verdict would be wrong.
    */
   private boolean mayAttemptBeQueued() {
-    if (attemptCount < TIMEOUTS_MILLIS.size()) {
-      return stage == Stage.MEASURING_MTU && !connection.hasAnsweredSince(timeoutNanos);
-    }
-    return !connection.hasAnsweredSince(timeoutNanos)
-        || (!probes.observer.isVerifiedSince(farSwitchIndex, attemptNanos)
-            && probes.scheduler.getNanos() - timeoutNanos < FAR_SWITCH_TIMEOUT_NANOS);
+    return (stage == Stage.MEASURING_MTU || attemptCount == TIMEOUTS_MILLIS.size())
+        && !connection.hasAnsweredSince(timeoutNanos);
+  }
+
+  /** An overloaded switch may delay or discard probes, and makes its owner's feed late. */
+  private boolean mayLossBeOverload() {
+    return probes.scheduler.getNanos() - timeoutNanos < OVERLOAD_TIMEOUT_NANOS
+        && (probes.observer.isFeedLate()
+            || !probes.observer.isVerifiedSince(farSwitchIndex, attemptNanos));
   }
 
   /**

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.PathOverhead;
@@ -183,23 +183,21 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
 
   /** WRONG-801. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void lateFarSwitchDelaysTheVerdictOnLostProbes(boolean doProbesReturnLate) {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void lateSwitchesDelayTheVerdictOnLostProbes(boolean isFarSwitchLate, boolean doesLossEnd) {
+    events.runFor(3000);
     returnsProbes = false;
-    areReportsRecent = false;
+    areReportsRecent = !isFarSwitchLate;
+    isFeedLate = !isFarSwitchLate;
     prober.onPortChanged(1, false);
     prober.onPortChanged(1, true);
-    ProbeFrame request = sentFrames.getLast();
-    events.runFor(7500);
+    events.runFor(7000);
     assertEquals(State.PENDING, probes.getResult(0).state());
 
-    if (doProbesReturnLate) {
-      returnsProbes = true;
-      returnProbe(request);
-    }
-    events.runFor(1000);
+    returnsProbes = doesLossEnd;
+    events.runFor(2000);
     assertEquals(
-        doProbesReturnLate ? State.VERIFIED : State.LOST_AFTER_CARRIER_LOSS,
+        doesLossEnd ? State.VERIFIED : State.LOST_AFTER_CARRIER_LOSS,
         probes.getResult(0).state());
   }
 
