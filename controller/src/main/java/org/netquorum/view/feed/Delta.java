@@ -3,9 +3,9 @@ package org.netquorum.view.feed;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.netquorum.view.wire.FeedDelta;
 
@@ -19,18 +19,12 @@ public final class Delta {
   long toSequence;
   int ageMicros;
   int loadWriteQuorum;
-  final IntList switchIndexes = new IntArrayList();
-  private final Report report;
+  final List<Report> reports = new ArrayList<>();
 
   /** Validates the reports too, so that a malformed delta is never applied in part. */
   public Delta(ByteString encoded) throws IOException {
-    report = new Report(encoded.toByteArray());
-    readReports(each -> switchIndexes.add(each.switchIndex));
-  }
-
-  /** The argument of {@code action} is valid only during that call. */
-  public void readReports(Consumer<Report> action) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(report.bytes);
+    byte[] bytes = encoded.toByteArray();
+    CodedInputStream input = CodedInputStream.newInstance(bytes);
     int tagOffset = 0;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
@@ -41,12 +35,17 @@ public final class Delta {
         case FeedDelta.AGE_MICROS_FIELD_NUMBER << 3 -> ageMicros = input.readUInt32();
         case FeedDelta.LOAD_WRITE_QUORUM_FIELD_NUMBER << 3 -> loadWriteQuorum = input.readUInt32();
         case REPORT_TAG -> {
+          Report report = new Report(bytes);
           report.readField(input, tagOffset);
-          action.accept(report);
+          reports.add(report);
         }
         default -> input.skipField(tag);
       }
       tagOffset = input.getTotalBytesRead();
     }
+  }
+
+  public void readReports(Consumer<Report> action) {
+    reports.forEach(action);
   }
 }

@@ -101,7 +101,7 @@ public final class FeedStore {
       return false;
     }
     if (delta.toSequence > feed.sequence) {
-      table.prefetchEntries(delta.switchIndexes);
+      table.prefetchEntries(delta.reports);
       delta.readReports(report -> {
         if (report.sequence > feed.sequence) {
           applyReport(feed, report);

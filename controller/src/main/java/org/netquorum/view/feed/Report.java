@@ -5,12 +5,11 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
-import org.netquorum.model.ProbeResult;
 import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 
 /**
- * A reusable view of one encoded {@link SwitchReport}. Every controller applies every report of a
+ * A view of one encoded {@link SwitchReport}. Every controller applies every report of a
  * storm, so message objects would dominate its allocation (journal/encoded-reports.md).
  */
 public final class Report {
@@ -46,10 +45,12 @@ public final class Report {
     return bytes[portsOffset + position];
   }
 
-  public ProbeResult getProbeResult(int position) {
-    return ProbeResult.decode(
-        position < probeCodeCount ? bytes[probeCodesOffset + position] : 0,
-        position < mtuCodeCount ? bytes[mtuCodesOffset + position] : 0);
+  byte getProbeCode(int position) {
+    return position < probeCodeCount ? bytes[probeCodesOffset + position] : 0;
+  }
+
+  byte getMtuCode(int position) {
+    return position < mtuCodeCount ? bytes[mtuCodesOffset + position] : 0;
   }
 
   static Report encode(SwitchReport message) {
@@ -71,10 +72,6 @@ public final class Report {
   void readField(CodedInputStream input, int tagOffset) throws IOException {
     int outerLimit = input.pushLimit(input.readUInt32());
     offset = tagOffset;
-    switchIndex = portsOffset = portCount = probeCodeCount = mtuCodeCount = 0;
-    epoch = sequence = 0;
-    excluded = overlapping = unreachable = false;
-    details = null;
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
         case SwitchReport.SWITCH_INDEX_FIELD_NUMBER << 3 -> switchIndex = input.readUInt32();

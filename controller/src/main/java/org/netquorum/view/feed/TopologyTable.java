@@ -3,7 +3,6 @@ package org.netquorum.view.feed;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,6 +28,8 @@ import org.netquorum.view.peer.ViewClock;
  */
 public final class TopologyTable implements LinkStateTable {
   public static final int MAX_FEED_COUNT = 4095;
+  private static final int PORT_BYTES = 3;
+  private static final int LINKS_PER_CACHE_LINE = 16;
   private static final int FLAG_BITS = PortFlags.END_BIT_COUNT;
   private static final int FLAG_MASK = (1 << FLAG_BITS) - 1;
   private static final int FAILURE_FLAGS =
@@ -56,10 +57,9 @@ public final class TopologyTable implements LinkStateTable {
     private boolean excluded;
     private boolean overlapping;
     private boolean unreachable;
-    private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
-    /** One for each of {@link #ports}; the instances are shared. */
-    private ProbeResult[] probeResults = new ProbeResult[0];
+    /** For each port: its flags, its probe code and its MTU code, as they were reported. */
+    private byte[] ports = ByteArrays.EMPTY_ARRAY;
 
     /** The last watermark that covered the switch, if the report is excluded. */
     private long excludedVerifiedNanos = ViewClock.NEVER;
@@ -72,7 +72,37 @@ public final class TopologyTable implements LinkStateTable {
     }
 
     private int getFlags(int position) {
-      return PortFlags.combine(ports[position], probeResults[position]);
+      return PortFlags.combine(getReportedFlags(position), getProbeResult(position));
+    }
+
+    private int getPortCount() {
+      return ports.length / PORT_BYTES;
+    }
+
+    private byte getReportedFlags(int position) {
+      return ports[PORT_BYTES * position];
+    }
+
+    private ProbeResult getProbeResult(int position) {
+      return ProbeResult.decode(ports[PORT_BYTES * position + 1], ports[PORT_BYTES * position + 2]);
+    }
+
+    /** Returns the first port from {@code start} on that differs, or the number of ports. */
+    private int findChangedPort(Report report, int start) {
+      int position = start;
+      while (position < report.portCount
+          && ports[PORT_BYTES * position] == report.getPortFlags(position)
+          && ports[PORT_BYTES * position + 1] == report.getProbeCode(position)
+          && ports[PORT_BYTES * position + 2] == report.getMtuCode(position)) {
+        position++;
+      }
+      return position;
+    }
+
+    private void copyPort(Report report, int position) {
+      ports[PORT_BYTES * position] = report.getPortFlags(position);
+      ports[PORT_BYTES * position + 1] = report.getProbeCode(position);
+      ports[PORT_BYTES * position + 2] = report.getMtuCode(position);
     }
 
     boolean isFresh() {
@@ -224,10 +254,10 @@ public final class TopologyTable implements LinkStateTable {
     int source = inventory.getSource(directedLink);
     Entry entry = findEntry(source);
     int position = Arrays.binarySearch(getLinks(source), directedLink);
-    if (entry == null || position >= entry.probeResults.length) {
+    if (entry == null || position >= entry.getPortCount()) {
       return ProbeResult.UNPREPARED;
     }
-    ProbeResult result = entry.probeResults[position];
+    ProbeResult result = entry.getProbeResult(position);
     // Nobody sees a carrier loss at an unreachable switch.
     return entry.unreachable && result.state() == ProbeResult.State.VERIFIED
         ? new ProbeResult(ProbeResult.State.PENDING, result.mtuBytes())
@@ -411,12 +441,10 @@ public final class TopologyTable implements LinkStateTable {
       applyPortChanges(entry, report);
       return;
     }
-    byte[] previousPorts =
-        entry != null && entry.epoch == report.epoch ? entry.ports : ByteArrays.EMPTY_ARRAY;
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
       // Without previous ports, every port that has failed in the epoch counts.
-      byte previous = position < previousPorts.length ? previousPorts[position] : 0;
+      byte previous = entry != null && entry.epoch == report.epoch && position < entry.getPortCount() ? entry.getReportedFlags(position) : 0;
       recordIfFailed(feed, report, links[position], previous, report.getPortFlags(position));
     }
     if (entry == null) {
@@ -437,10 +465,9 @@ public final class TopologyTable implements LinkStateTable {
     entry.sequence = report.sequence;
     entry.overlapping = report.overlapping;
     entry.feed = feed;
-    entry.ports = ByteArrays.copy(report.bytes, report.portsOffset, report.portCount);
-    entry.probeResults = new ProbeResult[report.portCount];
+    entry.ports = ByteArrays.setLength(entry.ports, PORT_BYTES * report.portCount);
     for (int position = 0; position < report.portCount; position++) {
-      entry.probeResults[position] = report.getProbeResult(position);
+      entry.copyPort(report, position);
     }
     entry.unreachable = report.unreachable;
     entry.excluded = report.excluded;
@@ -467,17 +494,32 @@ public final class TopologyTable implements LinkStateTable {
         && !report.excluded
         && entry.unreachable == report.unreachable
         && entry.sequence < report.sequence
-        && entry.ports.length == report.portCount;
+        && entry.getPortCount() == report.portCount;
   }
 
-  /** Loads what the reports of these switches will touch, so that the cache misses overlap. */
-  public void prefetchEntries(IntList switchIndexes) {
+  /**
+   * Loads what the reports will touch. Each loop follows one more reference, so that its cache
+   * misses overlap.
+   */
+  void prefetchEntries(List<Report> reports) {
     int sum = 0;
-    for (int index = 0; index < switchIndexes.size(); index++) {
-      int switchIndex = switchIndexes.getInt(index);
+    for (int index = 0; index < reports.size(); index++) {
+      int switchIndex = reports.get(index).switchIndex;
       Entry entry = findEntry(switchIndex);
       sum += getLinks(switchIndex).length;
-      sum += entry == null ? 0 : entry.ports.length + Integer.BYTES * entry.probeResults.length;
+      // An entry can span two cache lines.
+      sum += entry == null ? 0 : (int) entry.epoch + entry.feed.slot;
+    }
+    for (int index = 0; index < reports.size(); index++) {
+      int switchIndex = reports.get(index).switchIndex;
+      Entry entry = findEntry(switchIndex);
+      int[] links = getLinks(switchIndex);
+      if (entry != null) {
+        int count = Math.min(entry.getPortCount(), links.length);
+        for (int position = 0; position < count; position += LINKS_PER_CACHE_LINE) {
+          sum += links[position] + entry.getReportedFlags(position);
+        }
+      }
     }
     prefetchedSum = sum;
   }
@@ -556,20 +598,21 @@ public final class TopologyTable implements LinkStateTable {
   /** In a storm nearly every report changes one port; the other links are not touched. */
   private void applyPortChanges(Entry entry, Report report) {
     int[] links = getLinks(report.switchIndex);
+    int slotBits = entry.feed.slot << FLAG_BITS;
     int commonFlags = -1;
-    for (int position = 0; position < report.portCount; position++) {
-      byte previous = entry.ports[position];
+    for (int position = entry.findChangedPort(report, 0);
+        position < report.portCount;
+        position = entry.findChangedPort(report, position + 1)) {
+      byte previous = entry.getReportedFlags(position);
       byte flags = report.getPortFlags(position);
-      ProbeResult probeResult = report.getProbeResult(position);
-      if (flags != previous || !probeResult.equals(entry.probeResults[position])) {
-        portEventCount += (flags ^ previous) & PortFlags.DOWN;
-        commonFlags &= flags & previous & PortFlags.DAMPED;
-        entry.ports[position] = flags;
-        entry.probeResults[position] = probeResult;
-        if (position < links.length) {
-          recordIfFailed(entry.feed, report, links[position], previous, flags);
-          updateEnd(links[position], entry.feed.slot, entry.getFlags(position));
-        }
+      portEventCount += (flags ^ previous) & PortFlags.DOWN;
+      commonFlags &= flags & previous & PortFlags.DAMPED;
+      // Reading the previous end instead would wait for a cache miss.
+      int previousEnd = slotBits | entry.getFlags(position);
+      entry.copyPort(report, position);
+      if (position < links.length) {
+        recordIfFailed(entry.feed, report, links[position], previous, flags);
+        replaceEnd(links[position], previousEnd, slotBits | entry.getFlags(position));
       }
     }
     dampedReportCount += commonFlags == PortFlags.DAMPED ? 1 : 0;
@@ -581,10 +624,10 @@ public final class TopologyTable implements LinkStateTable {
         entry != null && entry.excluded && !reportedExcludedSwitches.contains(switchIndex);
     int slot = entry == null || entry.excludedFresh || isExpired ? 0 : entry.feed.slot;
     byte staleFlag = entry != null && entry.excluded && !entry.excludedFresh ? PortFlags.STALE : 0;
-    byte[] ports = ByteArrays.EMPTY_ARRAY;
+    int portCount = 0;
     int flags = PortFlags.STALE;
     if (entry != null && (slot != 0 || entry.isFresh())) {
-      ports = entry.ports;
+      portCount = entry.getPortCount();
       flags = slot << FLAG_BITS | staleFlag | (entry.unreachable ? PortFlags.UNREACHABLE : 0);
     }
     if (entry != null && switchFlags[switchIndex] != flags) {
@@ -593,7 +636,7 @@ public final class TopologyTable implements LinkStateTable {
     }
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < links.length; position++) {
-      if (entry != null && position < ports.length) {
+      if (entry != null && position < portCount) {
         updateEnd(links[position], slot, entry.getFlags(position) | staleFlag);
       } else {
         updateEnd(links[position], 0, PortFlags.STALE);
@@ -602,10 +645,12 @@ public final class TopologyTable implements LinkStateTable {
   }
 
   private void updateEnd(int link, int slot, int flags) {
-    int[] current = ends;
-    int previous = current[link];
-    int end = slot << FLAG_BITS | flags;
+    replaceEnd(link, ends[link], slot << FLAG_BITS | flags);
+  }
+
+  private void replaceEnd(int link, int previous, int end) {
     if (end != previous) {
+      int[] current = ends;
       current[link] = end;
       if ((end & ~previous & FAILURE_FLAGS) != 0) {
         recentFailedLinks.lazySet((int) (failureCount.get() % recentFailedLinks.length()), link);

@@ -125,14 +125,17 @@ public final class FeedPublisher implements SwitchObserver {
     }
     Inventory inventory = table.getInventory();
     boolean wasUp = owned.isUp(port.number());
-    if (owned.updatePort(port, clock.getNanos())
-        || switchIndex >= inventory.getSwitchCount()
-        || inventory.findLink(switchIndex, port.number()) < 0) {
+    int link = switchIndex < inventory.getSwitchCount() ? inventory.findLink(switchIndex, port.number()) : -1;
+    if (owned.updatePort(port, clock.getNanos()) || link < 0) {
       markDirty(switchIndex);
     }
     if (wasUp != owned.isUp(port.number())) {
       owned.overlapping = owned.demoted;
-      publishReport(owned);
+      if (link < 0 || reprobedSwitches.contains(switchIndex) || owned.hasUnreportedLinks(table)) {
+        publishReport(owned);
+      } else {
+        publishLinkStates(owned.createCarrierReport(table, link));
+      }
     }
   }
 
@@ -420,8 +423,12 @@ public final class FeedPublisher implements SwitchObserver {
 
   private void publishReport(OwnedSwitch owned) {
     reprobedSwitches.remove(owned.index);
+    publishLinkStates(owned.createReport(table, probeResults));
+  }
+
+  private void publishLinkStates(SwitchReport.Builder report) {
     long urgentReportCount = store.getUrgentReportCount();
-    store.publishReport(owned.createReport(table, probeResults));
+    store.publishReport(report);
     if (store.getUrgentReportCount() != urgentReportCount) {
       changeListener.run();
     }

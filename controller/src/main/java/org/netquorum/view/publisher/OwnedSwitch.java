@@ -45,6 +45,9 @@ final class OwnedSwitch {
   /** The flags of the last report of the epoch. */
   private byte[] reportedFlags = ByteArrays.EMPTY_ARRAY;
 
+  private ByteString reportedProbeCodes = ByteString.EMPTY;
+  private ByteString reportedMtuCodes = ByteString.EMPTY;
+
   /** Null until the first report of the epoch. */
   private SwitchReport.@Nullable Details reportedDetails;
 
@@ -126,15 +129,34 @@ final class OwnedSwitch {
       ProbeResult result = probeResults.apply(links[position]);
       probeCodes[position] = result.getCode();
       mtuCodes[position] = result.getMtuCode();
-      byte flags = getFlags(inventory.getSourcePort(links[position]));
-      reportedFlags[position] = PortFlags.addFailureNumber(flags, reportedFlags[position]);
+      updateReportedFlags(position, inventory.getSourcePort(links[position]));
     }
+    reportedProbeCodes = trimTrailingZeros(probeCodes);
+    reportedMtuCodes = trimTrailingZeros(mtuCodes);
+    return encodeReport();
+  }
+
+  /**
+   * As {@link #createReport}, if only the carrier of the outgoing {@code link} has changed since the
+   * last report, which had all links. It touches no other port, of which a switch can have many.
+   */
+  SwitchReport.Builder createCarrierReport(TopologyTable table, int link) {
+    updateReportedFlags(
+        Arrays.binarySearch(table.getLinks(index), link), table.getInventory().getSourcePort(link));
+    return encodeReport();
+  }
+
+  private void updateReportedFlags(int position, int port) {
+    reportedFlags[position] = PortFlags.addFailureNumber(getFlags(port), reportedFlags[position]);
+  }
+
+  private SwitchReport.Builder encodeReport() {
     return SwitchReport.newBuilder()
         .setSwitchIndex(index)
         .setEpoch(epoch)
         .setPorts(ByteString.copyFrom(reportedFlags))
-        .setProbeResults(trimTrailingZeros(probeCodes))
-        .setMtuCodes(trimTrailingZeros(mtuCodes))
+        .setProbeResults(reportedProbeCodes)
+        .setMtuCodes(reportedMtuCodes)
         .setExcluded(excluded)
         .setUnreachable(!reachable)
         .setOverlapping(overlapping);
