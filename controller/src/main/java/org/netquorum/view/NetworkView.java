@@ -49,6 +49,8 @@ import org.netquorum.view.topology.TopologySnapshot;
 import org.netquorum.view.wire.LoadReply;
 import org.netquorum.view.wire.LoadRequest;
 import org.netquorum.view.wire.ViewMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This controller's replica of the topology and load classes. It runs on the switch thread; all
@@ -62,6 +64,8 @@ public final class NetworkView implements WeakQuorums {
   private static final long FLUSH_SPACING_NANOS = 8 * ViewClock.MILLISECOND_NANOS;
 
   private static final int MAX_PROBE_EXTENSION_MILLIS = 140;
+  private static final long REFUSAL_LOG_PERIOD_NANOS = 5000 * ViewClock.MILLISECOND_NANOS;
+  private static final Logger LOG = LoggerFactory.getLogger(NetworkView.class);
 
   private final Scheduler scheduler;
   private final ReplicatedState state;
@@ -84,6 +88,7 @@ public final class NetworkView implements WeakQuorums {
   private final ReadAdmission admission;
   private final Semaphore readPermits = new Semaphore(ViewRead.MAX_PENDING_COUNT);
   private int topologyReadQuorum = 1;
+  private long refusalLoggedNanos = ViewClock.NEVER;
   private boolean flushPending;
   private long flushedNanos = ViewClock.NEVER;
   private volatile long portEventCount;
@@ -245,12 +250,24 @@ public final class NetworkView implements WeakQuorums {
               ViewRead.MAX_PENDING_COUNT + " view reads are already in progress"));
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    result.whenComplete((_, _) -> readPermits.release());
+    result.whenComplete((_, failure) -> {
+      readPermits.release();
+      if (failure instanceof ApiException refusal && refusal.getReason() == Reason.STALE_VIEW) {
+        scheduler.execute(() -> logRefusal(refusal));
+      }
+    });
     scheduler.execute(() -> {
       refreshInventory();
       admission.admitRead(request, allowsMissingScope, token, result, reader);
     });
     return result;
+  }
+
+  private void logRefusal(ApiException refusal) {
+    if (clock.getNanos() - refusalLoggedNanos >= REFUSAL_LOG_PERIOD_NANOS) {
+      refusalLoggedNanos = clock.getNanos();
+      LOG.info("Refused a view read: {}", refusal.getMessage());
+    }
   }
 
   /**

@@ -9,8 +9,8 @@ import org.netquorum.view.wire.FeedDelta;
 import org.netquorum.view.wire.SwitchReport;
 
 /**
- * A view of one encoded {@link SwitchReport}. Every controller applies every report of a
- * storm, so message objects would dominate its allocation (journal/encoded-reports.md).
+ * A view of one encoded {@link SwitchReport}. Every controller applies every report of a storm, so
+ * message objects would dominate its allocation (journal/encoded-reports.md).
  */
 public final class Report {
   private static final int MAX_SWITCH_INDEX = 1 << 22;

@@ -444,7 +444,10 @@ public final class TopologyTable implements LinkStateTable {
     int[] links = getLinks(switchIndex);
     for (int position = 0; position < Math.min(links.length, report.portCount); position++) {
       // Without previous ports, every port that has failed in the epoch counts.
-      byte previous = entry != null && entry.epoch == report.epoch && position < entry.getPortCount() ? entry.getReportedFlags(position) : 0;
+      byte previous =
+          entry != null && entry.epoch == report.epoch && position < entry.getPortCount()
+              ? entry.getReportedFlags(position)
+              : 0;
       recordIfFailed(feed, report, links[position], previous, report.getPortFlags(position));
     }
     if (entry == null) {

@@ -125,7 +125,10 @@ public final class FeedPublisher implements SwitchObserver {
     }
     Inventory inventory = table.getInventory();
     boolean wasUp = owned.isUp(port.number());
-    int link = switchIndex < inventory.getSwitchCount() ? inventory.findLink(switchIndex, port.number()) : -1;
+    int link =
+        switchIndex < inventory.getSwitchCount()
+            ? inventory.findLink(switchIndex, port.number())
+            : -1;
     if (owned.updatePort(port, clock.getNanos()) || link < 0) {
       markDirty(switchIndex);
     }

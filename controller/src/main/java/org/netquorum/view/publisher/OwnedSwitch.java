@@ -137,8 +137,9 @@ final class OwnedSwitch {
   }
 
   /**
-   * As {@link #createReport}, if only the carrier of the outgoing {@code link} has changed since the
-   * last report, which had all links. It touches no other port, of which a switch can have many.
+   * As {@link #createReport}, if only the carrier of the outgoing {@code link} has changed since
+   * the last report, which had all links. It touches no other port, of which a switch can have
+   * many.
    */
   SwitchReport.Builder createCarrierReport(TopologyTable table, int link) {
     updateReportedFlags(

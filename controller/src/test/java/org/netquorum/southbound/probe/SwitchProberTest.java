@@ -197,8 +197,7 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     returnsProbes = doesLossEnd;
     events.runFor(2000);
     assertEquals(
-        doesLossEnd ? State.VERIFIED : State.LOST_AFTER_CARRIER_LOSS,
-        probes.getResult(0).state());
+        doesLossEnd ? State.VERIFIED : State.LOST_AFTER_CARRIER_LOSS, probes.getResult(0).state());
   }
 
   /** WRONG-641. Equipment would pass 4 more bytes in a frame without a tag. */
