@@ -14,6 +14,12 @@ public final class Timing {
   /** Replaces the election timeout while the failure detector reports the leader as dead. */
   public static final long DEAD_LEADER_TIMEOUT_NANOS = 150 * MILLISECOND;
 
+  /** Replaces the election timeout for a live leader whose predecessor is alive too. */
+  public static final long BACKOFF_ELECTION_TIMEOUT_NANOS = 3 * ELECTION_TIMEOUT_NANOS;
+
+  /** How long {@link #BACKOFF_ELECTION_TIMEOUT_NANOS} applies. */
+  public static final long ELECTION_BACKOFF_NANOS = 20_000 * MILLISECOND;
+
   /** A leader that has not heard from a quorum for this long steps down. */
   public static final long QUORUM_TIMEOUT_NANOS = 800 * MILLISECOND;
 

@@ -42,6 +42,11 @@ final class FollowerRole implements Role {
   private final SnapshotReceiver snapshotReceiver;
   private final SlowLeaderTimeout slowLeaderTimeout;
   private final int leaderId;
+
+  /** The leader that this controller knew last, which may be the same one, or 0. */
+  private final int previousLeaderId;
+
+  private final long startNanos;
   private final AckTable acks;
   private final RegionRelay relay;
   private final ProposalQueue proposals;
@@ -80,13 +85,16 @@ final class FollowerRole implements Role {
       Transitions transitions,
       SnapshotReceiver snapshotReceiver,
       SlowLeaderTimeout slowLeaderTimeout,
-      int leaderId) {
+      int leaderId,
+      int previousLeaderId) {
     this.replica = replica;
     this.transitions = transitions;
     this.snapshotReceiver = snapshotReceiver;
     this.slowLeaderTimeout = slowLeaderTimeout;
     this.leaderId = leaderId;
-    lastPreVoteNanos = replica.getNanos();
+    this.previousLeaderId = previousLeaderId;
+    startNanos = replica.getNanos();
+    lastPreVoteNanos = startNanos;
     ackTargetId = leaderId;
     acks = new AckTable(replica);
     relay = new RegionRelay(replica, leaderId, () -> verifiedIndex);
@@ -292,11 +300,20 @@ final class FollowerRole implements Role {
     }
   }
 
-  /** An append refutes an earlier report of death: the detector may not have reconnected yet. */
+  /**
+   * An append refutes an earlier report of death: the detector may not have reconnected yet. A
+   * predecessor that is still alive was only slow, and this leader is slower until it has copied
+   * the state, so another election would start a series (journal/overloaded-leader.md).
+   */
   private long getTimeoutNanos() {
-    return leaderWasAlive && !replica.health().isAlive(leaderId)
-        ? Timing.DEAD_LEADER_TIMEOUT_NANOS
-        : Timing.ELECTION_TIMEOUT_NANOS;
+    if (!replica.health().isAlive(leaderId)) {
+      return leaderWasAlive ? Timing.DEAD_LEADER_TIMEOUT_NANOS : Timing.ELECTION_TIMEOUT_NANOS;
+    }
+    boolean followsSlowLeader =
+        previousLeaderId != 0
+            && replica.health().isAlive(previousLeaderId)
+            && replica.getNanos() - startNanos < Timing.ELECTION_BACKOFF_NANOS;
+    return followsSlowLeader ? Timing.BACKOFF_ELECTION_TIMEOUT_NANOS : Timing.ELECTION_TIMEOUT_NANOS;
   }
 
   private void followPlan(Append append, byte[] encoded) {

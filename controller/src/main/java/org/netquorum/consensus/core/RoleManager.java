@@ -36,6 +36,7 @@ public final class RoleManager implements Role.Transitions {
   private final SlowLeaderTimeout slowLeaderTimeout = new SlowLeaderTimeout();
   private Role role;
   private long announcedTerm;
+  private int lastLeaderId;
 
   /**
    * {@code leaderListener} runs, as a task of its own, once per term that has a known leader, and
@@ -134,7 +135,7 @@ public final class RoleManager implements Role.Transitions {
   private void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     int leaderId = append.getLeaderId();
     if (role instanceof CandidateRole && leaderId != replica.getLocalId()) {
-      setRole(new FollowerRole(replica, this, snapshotReceiver, slowLeaderTimeout, leaderId));
+      setRole(new FollowerRole(replica, this, snapshotReceiver, slowLeaderTimeout, leaderId, lastLeaderId));
     }
     if (role instanceof FollowerRole follower && follower.getLeaderId() == leaderId) {
       follower.receiveAppend(append, payloads, encoded);
@@ -150,6 +151,7 @@ public final class RoleManager implements Role.Transitions {
   private void setRole(Role newRole) {
     role.close();
     role = newRole;
+    lastLeaderId = newRole.getLeaderId() == 0 ? lastLeaderId : newRole.getLeaderId();
     long term = replica.log().getCurrentTerm();
     if (newRole.getLeaderId() != 0 && term != announcedTerm) {
       announcedTerm = term;

@@ -58,11 +58,14 @@ public final class StallDetector {
 
   /**
    * Returns whether the leader's state or admission thread hangs, which its heartbeats do not
-   * reveal. Admission has the longer timeout, because a successor would have to repeat a slow
-   * decision, such as that of a large inventory.
+   * reveal. A successor would have to repeat a slow task, such as the decision of a large
+   * inventory, so the timeout is short only once unapplied entries are about to block admission.
    */
   public boolean isLocalThreadStalled() {
-    return applyWaitTicks * Timing.TICK_NANOS >= Timing.STALL_TIMEOUT_NANOS
+    boolean blocksAdmission =
+        replica.log().getCache().getBytesAfter(appliedIndex)
+            >= replica.options().limits().getAdmissionWindowBytes() / 2;
+    return applyWaitTicks * Timing.TICK_NANOS >= (blocksAdmission ? 1 : 3) * Timing.STALL_TIMEOUT_NANOS
         || replica.blocks().getProbeAgeNanos() >= Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 

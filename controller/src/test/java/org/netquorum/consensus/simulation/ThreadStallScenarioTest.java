@@ -25,6 +25,26 @@ class ThreadStallScenarioTest {
   }
 
   @Test
+  void slowTaskOfTheStateThreadThatBlocksNoCommitKeepsTheLeader() {
+    long term = scenario.getStatus(2).term();
+    stallStateThread(1, 2000);
+    scenario.write(2);
+    scenario.runFor(3000);
+    assertEquals(term, scenario.getStatus(2).term());
+  }
+
+  @Test
+  void leadersThatStallWhileTheyCopyTheStateCauseOneElection() {
+    long term = scenario.getStatus(2).term();
+    for (int stall = 0; stall < 10; stall++) {
+      int leaderId = scenario.awaitLeader(List.of(1, 2, 3));
+      scenario.getController(leaderId).getThread().stallFor(650 * EventQueue.MILLISECOND);
+      scenario.runFor(1000);
+    }
+    assertEquals(term + 1, scenario.getStatus(2).term());
+  }
+
+  @Test
   void leaderWithAHungStateThreadTransfersItsLeadership() {
     stallStateThread(1, 60_000);
     scenario.write(2);
