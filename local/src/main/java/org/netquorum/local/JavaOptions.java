@@ -47,13 +47,14 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     List<String> controllerOptions = new ArrayList<>(common);
     controllerOptions.add("-XX:JavaPriority" + ThreadPriorities.LOW_PRIORITY + "_To_OSPriority=8");
     // At most 3,500 probes/s per core, which is a quarter of its time (journal/host-load.md).
-    controllerOptions.add(
-        "-Dnetquorum.probeExtensionMillis="
-            + Math.clamp(switchCount * 1000L / (3500L * coreCount) - 120, 0, 140));
+    int probeExtensionMillis = Math.clamp(switchCount * 1000L / (3500L * coreCount) - 120, 0, 140);
+    controllerOptions.add("-Dnetquorum.probeExtensionMillis=" + probeExtensionMillis);
+    controllerOptions.add("-D" + ProcessPriority.PROPERTY + "=" + (probeExtensionMillis > 0));
 
-    // A maximum heap costs only address space until it is used. The initial heap avoids full
-    // collections while the state grows, and the young generation's size bounds the pauses.
-    int controllerMebibytes = 160 + switchCount / 64;
+    // A maximum heap costs only address space until it is used. The initial heap avoids page
+    // faults within collections while the state grows, and the young generation's size bounds the
+    // pauses.
+    int controllerMebibytes = 160 + switchCount / 40;
     int emulatorMebibytes = 128 + switchCount / 256 + switchCount / emulatorCount / 10;
     List<String> emulatorOptions = new ArrayList<>(common);
     emulatorOptions.add("-XX:CompilerThreadPriority=" + ThreadPriorities.COMPILER_NICE_VALUE);
@@ -130,7 +131,9 @@ record JavaOptions(List<String> controller, List<String> emulator) {
               ? List.of("-XX:SoftMaxHeapSize=" + heap.mebibytes + "m")
               : List.of(
                   "-Xms" + heap.mebibytes + "m",
-                  "-Xmn" + heap.mebibytes / 4 + "m",
+                  "-Xmn" + (15 + heap.mebibytes * 5 / 32) + "m",
+                  // A new leader's copy of the state would otherwise be moved twice, in pauses.
+                  "-XX:PretenureSizeThreshold=256k",
                   "-XX:+AlwaysPreTouch",
                   "-XX:MaxTenuringThreshold=1"));
     }

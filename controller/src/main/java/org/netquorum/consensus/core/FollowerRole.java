@@ -313,7 +313,9 @@ final class FollowerRole implements Role {
         previousLeaderId != 0
             && replica.health().isAlive(previousLeaderId)
             && replica.getNanos() - startNanos < Timing.ELECTION_BACKOFF_NANOS;
-    return followsSlowLeader ? Timing.BACKOFF_ELECTION_TIMEOUT_NANOS : Timing.ELECTION_TIMEOUT_NANOS;
+    return followsSlowLeader
+        ? Timing.BACKOFF_ELECTION_TIMEOUT_NANOS
+        : Timing.ELECTION_TIMEOUT_NANOS;
   }
 
   private void followPlan(Append append, byte[] encoded) {

@@ -135,7 +135,9 @@ public final class RoleManager implements Role.Transitions {
   private void receiveAppend(Append append, List<EntryPayload> payloads, byte[] encoded) {
     int leaderId = append.getLeaderId();
     if (role instanceof CandidateRole && leaderId != replica.getLocalId()) {
-      setRole(new FollowerRole(replica, this, snapshotReceiver, slowLeaderTimeout, leaderId, lastLeaderId));
+      setRole(
+          new FollowerRole(
+              replica, this, snapshotReceiver, slowLeaderTimeout, leaderId, lastLeaderId));
     }
     if (role instanceof FollowerRole follower && follower.getLeaderId() == leaderId) {
       follower.receiveAppend(append, payloads, encoded);

@@ -65,7 +65,8 @@ public final class StallDetector {
     boolean blocksAdmission =
         replica.log().getCache().getBytesAfter(appliedIndex)
             >= replica.options().limits().getAdmissionWindowBytes() / 2;
-    return applyWaitTicks * Timing.TICK_NANOS >= (blocksAdmission ? 1 : 3) * Timing.STALL_TIMEOUT_NANOS
+    return applyWaitTicks * Timing.TICK_NANOS
+            >= (blocksAdmission ? 1 : 3) * Timing.STALL_TIMEOUT_NANOS
         || replica.blocks().getProbeAgeNanos() >= Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 
