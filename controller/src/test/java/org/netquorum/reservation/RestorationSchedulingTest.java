@@ -157,6 +157,19 @@ class RestorationSchedulingTest {
     assertEquals(0, cluster.sumCounter(Counter.RESTORE_NO_PATH));
   }
 
+  /** OUTAGE-171. Each visit of a record reads the state of its link. */
+  @Test
+  void unreachableLinkCausesNoVisitsOfConfirmedPaths() {
+    cluster = new ScriptedCluster("a b 9000 1");
+    reservePaths(1000, "ab", 1, 4);
+    cluster.advanceMillis(2000);
+    int[] lookupCount = {0};
+    cluster.linkStates.lookupListener = () -> lookupCount[0]++;
+    cluster.setLinkState(0, LinkState.UNREACHABLE);
+    cluster.advanceMillis(3000);
+    assertTrue(lookupCount[0] < 1000, lookupCount[0] + " lookups");
+  }
+
   /** OUTAGE-720. The paths of priority 7 cannot confirm, so no preemption corrects the order. */
   @ParameterizedTest
   @ValueSource(ints = {300, 301, 302})

@@ -115,6 +115,7 @@ public final class FailureScanner implements ReservationTable.Listener {
   /** The slots of this share with another new failure, which a scan reports even if queued. */
   private final BitSet changedSlots = new BitSet();
 
+  private final UnconfirmedSlots unconfirmedSlots;
   private final FlappingLinks flappingLinks;
   private final ShareAdoption adoption;
 
@@ -124,6 +125,7 @@ public final class FailureScanner implements ReservationTable.Listener {
   private long scannedChangeCount;
   private long nextRescanNanos;
   private long nextRetryScanNanos;
+  private long nextUnreachableScanNanos;
 
   private int runningScanCount;
   private int linkQuarter;
@@ -131,6 +133,7 @@ public final class FailureScanner implements ReservationTable.Listener {
   private boolean isRescanPending;
   private boolean needsScan;
   private boolean needsAllLinks;
+  private boolean hasFoundUnreachableLink;
   private BitSet polledAvoidedSwitches = new BitSet();
   private Inventory polledInventory;
 
@@ -156,7 +159,9 @@ public final class FailureScanner implements ReservationTable.Listener {
     polledInventory = state.getInventory();
     nextRescanNanos = scheduler.getNanos();
     nextRetryScanNanos = nextRescanNanos;
+    nextUnreachableScanNanos = nextRescanNanos;
     flappingLinks = pathHealth.getFlappingLinks();
+    unconfirmedSlots = new UnconfirmedSlots(state);
     adoption = new ShareAdoption(state, pathHealth);
     scheduler.repeat(POLL_NANOS, this::poll);
     scheduler.repeat(
@@ -196,6 +201,7 @@ public final class FailureScanner implements ReservationTable.Listener {
     int slot = change.getSlot();
     EncodedRecord after = change.getAfter();
     adoption.onRecordChanged(change);
+    unconfirmedSlots.updateSlot(slot, after);
     if (after == null || after.getPhase() == Phase.RELEASED) {
       removeCandidate(slot);
     } else if (after.getPhase() == Phase.DOWN
@@ -230,6 +236,7 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   @Override
   public void onSnapshotLoaded() {
+    unconfirmedSlots.onSnapshotLoaded();
     candidates.clear();
     candidates.set(0, state.getSlotLimit());
     needsScan = true;
@@ -254,6 +261,11 @@ public final class FailureScanner implements ReservationTable.Listener {
       needsAllLinks = false;
       needsScan = true;
       checkLinks(isFailed, 0, 4);
+    }
+    if (hasFoundUnreachableLink && scheduler.getNanos() - nextUnreachableScanNanos >= 0) {
+      hasFoundUnreachableLink = false;
+      nextUnreachableScanNanos = scheduler.getNanos() + RETRY_SCAN_NANOS;
+      unconfirmedSlots.forEachOnLinks(pathHealth::isUnreachable, this::addCandidate);
     }
     isRescanPending |= isRescanDue;
     if (runningScanCount == 0) {
@@ -323,11 +335,12 @@ public final class FailureScanner implements ReservationTable.Listener {
   private void checkLink(IntPredicate isFailed, int link, boolean isNew) {
     LinkBookings bookings = state.getBookings();
     if (link >= bookings.getInventory().getDirectedLinkCount()
-        || bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) == 0
-        || !isFailed.test(link)) {
+        || bookings.getReservedMbps(link) + bookings.getReservedMbps(link ^ 1) == 0) {
       return;
     }
-    if (linkStates.getReportedState(link) == LinkState.DOWN) {
+    if (!isFailed.test(link)) {
+      hasFoundUnreachableLink = hasFoundUnreachableLink || pathHealth.isUnreachable(link);
+    } else if (linkStates.getReportedState(link) == LinkState.DOWN) {
       flappingLinks.addDownLink(link, isNew);
       addBrokenCandidates(link, isNew);
     } else {
@@ -370,18 +383,18 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   /** Adds the records on a link whose failure may concern none of them. */
   private void addCandidates(int link) {
-    forEachOnLink(
-        link,
-        slot -> {
-          if (!candidates.get(slot)) {
-            candidates.set(slot);
-            sink.onCandidateAdded(slot);
-          }
-          if (share.containsSlot(slot)) {
-            changedSlots.set(slot);
-            needsScan = true;
-          }
-        });
+    forEachOnLink(link, this::addCandidate);
+  }
+
+  private void addCandidate(int slot) {
+    if (!candidates.get(slot)) {
+      candidates.set(slot);
+      sink.onCandidateAdded(slot);
+    }
+    if (share.containsSlot(slot)) {
+      changedSlots.set(slot);
+      needsScan = true;
+    }
   }
 
   private void forEachOnLink(int link, IntConsumer action) {

@@ -196,7 +196,7 @@ public final class PathHealth {
 
   /**
    * Returns a test that holds for a link of each active record that has an action, unless its delay
-   * is the cause. It is valid for one task of the state thread.
+   * or an unreachable link is the cause. It is valid for one task of the state thread.
    */
   IntPredicate createFailureTest() {
     LinkBookings current = bookings.get();
@@ -207,12 +207,16 @@ public final class PathHealth {
     return link -> {
       LinkState linkState = linkStates.getReportedState(link);
       return linkState == LinkState.DOWN
-          || linkState == LinkState.UNREACHABLE
           || linkState == LinkState.SUSPECT
           || inventory.isLinkRemoved(link)
           || isFaulty.test(inventory.getSource(link))
           || isFaulty.test(inventory.getTarget(link));
     };
+  }
+
+  /** Such a link causes an action only for a path that is not confirmed. */
+  boolean isUnreachable(int link) {
+    return linkStates.getReportedState(link) == LinkState.UNREACHABLE;
   }
 
   /** The caller must not modify the result. */
@@ -271,7 +275,7 @@ public final class PathHealth {
         && !exceedsDelay(record, path)
         && Arrays.stream(path.links()).noneMatch(getInventory()::isLinkRemoved)
         && Arrays.stream(path.links()).anyMatch(linkStates::isDamped)
-        && Arrays.stream(path.links()).filter(createFailureTest()).allMatch(linkStates::isDamped);
+        && Arrays.stream(path.links()).filter(createFailureTest().or(this::isUnreachable)).allMatch(linkStates::isDamped);
   }
 
   boolean hasDampedLink(Route route) {
