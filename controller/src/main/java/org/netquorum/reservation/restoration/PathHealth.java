@@ -275,7 +275,9 @@ public final class PathHealth {
         && !exceedsDelay(record, path)
         && Arrays.stream(path.links()).noneMatch(getInventory()::isLinkRemoved)
         && Arrays.stream(path.links()).anyMatch(linkStates::isDamped)
-        && Arrays.stream(path.links()).filter(createFailureTest().or(this::isUnreachable)).allMatch(linkStates::isDamped);
+        && Arrays.stream(path.links())
+            .filter(createFailureTest().or(this::isUnreachable))
+            .allMatch(linkStates::isDamped);
   }
 
   boolean hasDampedLink(Route route) {

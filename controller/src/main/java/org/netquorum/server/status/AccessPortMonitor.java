@@ -104,7 +104,18 @@ final class AccessPortMonitor implements ReservationTable.Listener {
     LongSet keys = changedPorts;
     changedPorts = new LongOpenHashSet();
     keys.forEach(this::checkPort);
-    switchIndexes.stream().forEach(this::checkSwitch);
+    // In a partition, thousands of switches stay marked from call to call.
+    for (int index = switchIndexes.nextSetBit(0);
+        index >= 0;
+        index = switchIndexes.nextSetBit(index + 1)) {
+      if (!isAwaited(index)) {
+        switchIndexes.clear(index);
+        checkSwitch(index);
+      }
+    }
+    synchronized (changedSwitches) {
+      changedSwitches.or(switchIndexes);
+    }
     return Stream.of(
             describePorts("access ports of reservations that are down or absent", downPorts),
             describePorts("access ports that are slower than their reservations", slowPorts),
@@ -166,6 +177,13 @@ final class AccessPortMonitor implements ReservationTable.Listener {
       markSwitchChanged(switchIndex);
     }
     return isReachable;
+  }
+
+  /** The view may report a switch that the inventory lacks, which has no reservations yet. */
+  private boolean isAwaited(int switchIndex) {
+    return switches.getSwitchState(switchIndex) != SwitchState.REACHABLE
+        && switchIndex < inventory.getSwitchCount()
+        && !inventory.isSwitchRemoved(switchIndex);
   }
 
   private void checkPort(long key) {
