@@ -134,6 +134,29 @@ class RestorationSchedulingTest {
   }
 
   @Test
+  void commitLatencyWithAnotherCauseDoesNotThrottleBrokenPaths() {
+    cluster = new ScriptedCluster("a b 90000 1", "a b 90000 2");
+    reservePaths(12_000, "ab", 1, 4);
+    cluster.leader.commitNanos = 600_000_000L;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(3200);
+    assertEquals(12_000, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void changeOfTheSharesCausesNoDuplicateProposals() {
+    createSlowCluster();
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    cluster.linkStates.degradedIds.add(2);
+    cluster.advanceMillis(12_000);
+    assertEquals(6000, cluster.getBookedMbps(1));
+    // Only the 1,368 changes that were undecided at that time can be repeated.
+    long duplicateCount = cluster.sumCounter(Counter.RESTORE_OUTDATED);
+    assertTrue(duplicateCount <= 1368, () -> duplicateCount + " duplicates");
+  }
+
+  @Test
   void degradedControllerLeavesItsShareToTheOthers() {
     cluster = new ScriptedCluster("a b 9000 1", "a b 9000 2");
     reservePaths(30, "ab", 1, 4);

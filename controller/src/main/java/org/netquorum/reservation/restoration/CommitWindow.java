@@ -18,6 +18,9 @@ final class CommitWindow {
   /** A size that was unused for this long says nothing about the capacity. */
   private static final long IDLE_NANOS = 250_000_000L;
 
+  private static final long BACKLOG_NANOS_PER_BASE = 700_000_000L;
+  private static final int MAX_BACKLOG_FACTOR = 4;
+
   private final IntSupplier baseSize;
   private final IntSupplier controllerCount;
   private final long targetLatencyNanos;
@@ -31,16 +34,20 @@ final class CommitWindow {
     this.targetLatencyNanos = targetLatencyNanos;
   }
 
-  int getFreeCount(long nowNanos) {
+  /**
+   * The latency may have another cause, which must not keep paths broken for long. So the window
+   * has a minimum that grows with {@code backlogNanos}, the time for which broken paths have waited.
+   */
+  int getFreeCount(long nowNanos, long backlogNanos) {
     if (undecidedCount == 0 && nowNanos - lastEndNanos > IDLE_NANOS) {
       size = 0;
     }
-    return (int) getSize() - undecidedCount;
+    double minFactor = Math.min(MAX_BACKLOG_FACTOR, 1 + (double) backlogNanos / BACKLOG_NANOS_PER_BASE);
+    return (int) limitSize(Math.max(size, minFactor * baseSize.getAsInt())) - undecidedCount;
   }
 
-  private double getSize() {
-    return Math.min(
-        Math.max(size, baseSize.getAsInt()), MAX_CLUSTER_SIZE / controllerCount.getAsInt());
+  private double limitSize(double requestedSize) {
+    return Math.min(requestedSize, (double) MAX_CLUSTER_SIZE / controllerCount.getAsInt());
   }
 
   void recordProposal() {
@@ -51,7 +58,7 @@ final class CommitWindow {
   void recordEnd(long proposalNanos, long nowNanos) {
     undecidedCount--;
     lastEndNanos = nowNanos;
-    size = getSize();
+    size = limitSize(Math.max(size, baseSize.getAsInt()));
     double targetRatio = (double) targetLatencyNanos / Math.max(1, nowNanos - proposalNanos);
     size += Math.min(1, baseSize.getAsInt() / size + targetRatio - 1);
   }

@@ -21,7 +21,7 @@ final class RestorationWindow {
     /** For records that carry no traffic. The target is above a commit across a continent. */
     URGENT(1, 3, 100_000_000L, MAX_DEFERRAL_NANOS),
     /** For the others, which yield to those and to the clients' writes. */
-    BACKGROUND(8, 32, 50_000_000L, 0);
+    BACKGROUND(8, 16, 50_000_000L, 0);
 
     private final int unconfirmedDivisor;
     private final int undecidedDivisor;
@@ -92,9 +92,10 @@ final class RestorationWindow {
     return commits;
   }
 
-  int getFreeCount() {
+  /** See {@link CommitWindow#getFreeCount}. */
+  int getFreeCount(long backlogNanos) {
     long nowNanos = scheduler.getNanos();
-    return Math.min(window.getFreeCount(nowNanos), commits.getFreeCount(nowNanos));
+    return Math.min(window.getFreeCount(nowNanos), commits.getFreeCount(nowNanos, backlogNanos));
   }
 
   /** Removes an unconfirmed change of {@code slot}, which a new proposal replaces. */

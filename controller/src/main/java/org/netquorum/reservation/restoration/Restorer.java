@@ -3,6 +3,7 @@ package org.netquorum.reservation.restoration;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -118,9 +119,8 @@ public final class Restorer
    */
   private final IntLinkedOpenHashSet promotedSlots = new IntLinkedOpenHashSet();
 
-  /** The slots whose change is undecided. */
-  private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
-      new Int2ObjectOpenHashMap<>();
+  /** The slots whose change is undecided, oldest first. */
+  private final Int2ObjectLinkedOpenHashMap<ProposedBatch> proposalsBySlot = new Int2ObjectLinkedOpenHashMap<>();
 
   private final Int2IntOpenHashMap refusalCountsBySlot = new Int2IntOpenHashMap();
 
@@ -302,7 +302,11 @@ public final class Restorer
 
   @Override
   public long getProgressTimeoutNanos() {
-    return Math.max(MIN_PROGRESS_TIMEOUT_NANOS, 2 * log.getDecisionLatencyNanos());
+    long undecidedNanos =
+        proposalsBySlot.isEmpty()
+            ? 0
+            : scheduler.getNanos() - proposalsBySlot.get(proposalsBySlot.firstIntKey()).proposalNanos;
+    return Math.max(MIN_PROGRESS_TIMEOUT_NANOS, 2 * Math.max(undecidedNanos, log.getDecisionLatencyNanos()));
   }
 
   /** The log shows the loss of a rule only for the current path, which is renewed. */
@@ -377,6 +381,9 @@ public final class Restorer
     private boolean isPlanning;
     private long batchCount;
 
+    /** The last time at which a record was added while none waited. */
+    private long backlogStartNanos;
+
     /** The {@code batchCount} of the broken records at the start of the last batch. */
     private long seenBrokenBatchCount;
 
@@ -417,7 +424,10 @@ public final class Restorer
       if (action.kind() == Kind.EVICT) {
         failures.removeSlot(slot);
       }
-      if (containsSlot(slot) || (purpose == Purpose.PROTECTION && protectionAttempts.get(slot))) {
+      boolean isAdopted = !scanner.isOwnSlot(slot);
+      if (containsSlot(slot)
+          || (purpose == Purpose.PROTECTION && protectionAttempts.get(slot))
+          || (isAdopted && purpose == Purpose.RESTORATION && hasOwnSlots())) {
         return;
       }
       if (purpose == Purpose.PROTECTION) {
@@ -425,14 +435,12 @@ public final class Restorer
       } else if (purpose == Purpose.RESTORATION) {
         PathStage.DETECTED.log(slot);
       }
-      // The search for a record of another share has probably failed there.
-      int keyOffset =
-          purpose == Purpose.RESTORATION || scanner.isOwnSlot(slot)
-              ? 0
-              : FairSlotQueue.LOW_KEY_OFFSET;
+      // The controller of an adopted record may resume its work, or its search may have failed.
+      int keyOffset = isAdopted ? FairSlotQueue.LOW_KEY_OFFSET : 0;
       // Records with the same failed link, or else the same source, tend to fail alike.
       int group =
           action.link() == RestorationAction.NO_LINK ? ~record.demand().source() : action.link();
+      backlogStartNanos = slots.isEmpty() && !isPlanning ? scheduler.getNanos() : backlogStartNanos;
       slots.addSlot(keyOffset + record.demand().options().priority(), group, slot);
       requestBatch();
     }
@@ -480,13 +488,29 @@ public final class Restorer
       if (!isPlanning
           && !yields
           && hasAdmittedSlots()
-          && selectWindow().getFreeCount() > 0
+          && getFreeCount() > 0
           && log.isReady()) {
         isPlanning = true;
         batchCount++;
         seenBrokenBatchCount = brokenRecords.batchCount;
         scheduler.execute(this::submitBatch);
       }
+    }
+
+    private boolean hasOwnSlots() {
+      return !slots.isEmpty() && slots.getFirstKey() < FairSlotQueue.LOW_KEY_OFFSET;
+    }
+
+    /** Returns whether the slot was queued as one of this share, and the shares have changed. */
+    private boolean hasLeftShare(FairSlotQueue.Entry entry) {
+      return purpose != Purpose.IMPROVEMENT
+          && entry.key() < FairSlotQueue.LOW_KEY_OFFSET
+          && !scanner.isOwnSlot(entry.slot());
+    }
+
+    private int getFreeCount() {
+      long nowNanos = scheduler.getNanos();
+      return selectWindow().getFreeCount(restorationClass == RestorationClass.BROKEN ? nowNanos - backlogStartNanos : 0);
     }
 
     private boolean hasAdmittedSlots() {
@@ -499,14 +523,14 @@ public final class Restorer
       int limit =
           purpose == Purpose.IMPROVEMENT && areSearchesFailing
               ? BATCH_SIZE
-              : Math.min(BATCH_SIZE, selectWindow().getFreeCount());
+              : Math.min(BATCH_SIZE, getFreeCount());
       turnKey = takesTurns && !slots.isEmpty() ? slots.findNextKey(turnKey) : turnKey;
       while (records.size() < limit && hasAdmittedSlots()) {
         FairSlotQueue.Entry entry =
             slots.removeNextEntry(
                 takesTurns && slots.containsKey(turnKey) ? turnKey : slots.getFirstKey());
         int slot = entry.slot();
-        ReservationRecord record = state.getRecord(slot);
+        ReservationRecord record = hasLeftShare(entry) ? null : state.getRecord(slot);
         if (record == null || proposalsBySlot.containsKey(slot)) {
           continue;
         }
@@ -569,7 +593,7 @@ public final class Restorer
         int priority = record.demand().options().priority();
         closeDownBarrier(priority);
         if (priority > findLowestAdmittedPriority()) {
-          slots.addSlot(priority, ~record.demand().source(), record.slot());
+          slots.restoreEntry(takenEntries.get(record.slot()));
           return null;
         }
       }
