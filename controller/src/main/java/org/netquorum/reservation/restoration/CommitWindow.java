@@ -36,13 +36,15 @@ final class CommitWindow {
 
   /**
    * The latency may have another cause, which must not keep paths broken for long. So the window
-   * has a minimum that grows with {@code backlogNanos}, the time for which broken paths have waited.
+   * has a minimum that grows with {@code backlogNanos}, the time for which broken paths have
+   * waited.
    */
   int getFreeCount(long nowNanos, long backlogNanos) {
     if (undecidedCount == 0 && nowNanos - lastEndNanos > IDLE_NANOS) {
       size = 0;
     }
-    double minFactor = Math.min(MAX_BACKLOG_FACTOR, 1 + (double) backlogNanos / BACKLOG_NANOS_PER_BASE);
+    double minFactor =
+        Math.min(MAX_BACKLOG_FACTOR, 1 + (double) backlogNanos / BACKLOG_NANOS_PER_BASE);
     return (int) limitSize(Math.max(size, minFactor * baseSize.getAsInt())) - undecidedCount;
   }
 

@@ -91,6 +91,9 @@ public final class FailureScanner implements ReservationTable.Listener {
     /** Returns whether so many broken records wait that this controller can take no others. */
     boolean hasBacklog();
 
+    /** Returns whether so many records on flapping links wait that finding more gains nothing. */
+    boolean hasFlappingBacklog();
+
     /** Returns the time in which a working controller gets a restoration decided. */
     long getProgressTimeoutNanos();
   }
@@ -244,6 +247,8 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   private void poll() {
     if (!log.isReady()) {
+      // No controller makes progress without a leader.
+      adoption.clearSuspects();
       return;
     }
     updateShare();
@@ -298,14 +303,18 @@ public final class FailureScanner implements ReservationTable.Listener {
     needsAllLinks |= !share.equals(previous);
   }
 
+  /**
+   * During a backlog, a later failure or the periodic check finds the records on a flapping link.
+   */
   private void pollFailures(IntPredicate isFailed) {
+    boolean isBacklogged = sink.hasFlappingBacklog();
     long firstNumber = polledFailureCount;
     polledFailureCount = linkStates.getFailureCount();
     for (long number = firstNumber; number < polledFailureCount && !needsAllLinks; number++) {
       int link = linkStates.getFailedLink(number);
       if (link < 0) {
         needsAllLinks = true;
-      } else {
+      } else if (!isBacklogged || !flappingLinks.recordRepeatedFailure(link)) {
         checkLink(isFailed, link, /* isNew= */ true);
       }
     }

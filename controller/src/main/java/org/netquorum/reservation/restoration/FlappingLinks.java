@@ -45,6 +45,16 @@ final class FlappingLinks {
     }
   }
 
+  /** Records a new failure if the link is known to flap, and returns whether it is. */
+  boolean recordRepeatedFailure(int directedLink) {
+    int index = directedLink / 2;
+    boolean isRepeated = returnedLinks.get(index) && sampleCounts[index] < DOWN_SAMPLE_COUNT;
+    if (isRepeated) {
+      sampleCounts[index] = 0;
+    }
+    return isRepeated;
+  }
+
   boolean isFlapping(int directedLink) {
     int index = directedLink / 2;
     return (index >= sampleCounts.length || sampleCounts[index] < DOWN_SAMPLE_COUNT)

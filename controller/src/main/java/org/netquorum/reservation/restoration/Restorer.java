@@ -120,7 +120,8 @@ public final class Restorer
   private final IntLinkedOpenHashSet promotedSlots = new IntLinkedOpenHashSet();
 
   /** The slots whose change is undecided, oldest first. */
-  private final Int2ObjectLinkedOpenHashMap<ProposedBatch> proposalsBySlot = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<ProposedBatch> proposalsBySlot =
+      new Int2ObjectLinkedOpenHashMap<>();
 
   private final Int2IntOpenHashMap refusalCountsBySlot = new Int2IntOpenHashMap();
 
@@ -305,8 +306,10 @@ public final class Restorer
     long undecidedNanos =
         proposalsBySlot.isEmpty()
             ? 0
-            : scheduler.getNanos() - proposalsBySlot.get(proposalsBySlot.firstIntKey()).proposalNanos;
-    return Math.max(MIN_PROGRESS_TIMEOUT_NANOS, 2 * Math.max(undecidedNanos, log.getDecisionLatencyNanos()));
+            : scheduler.getNanos()
+                - proposalsBySlot.get(proposalsBySlot.firstIntKey()).proposalNanos;
+    return Math.max(
+        MIN_PROGRESS_TIMEOUT_NANOS, 2 * Math.max(undecidedNanos, log.getDecisionLatencyNanos()));
   }
 
   /** The log shows the loss of a rule only for the current path, which is renewed. */
@@ -364,6 +367,11 @@ public final class Restorer
   @Override
   public boolean hasBacklog() {
     return brokenRecords.slots.getSize() > BATCH_SIZE;
+  }
+
+  @Override
+  public boolean hasFlappingBacklog() {
+    return flappingRecords.slots.getSize() > BATCH_SIZE;
   }
 
   private void requestBatches() {
@@ -485,11 +493,7 @@ public final class Restorer
       boolean yields =
           brokenRecords.isPlanning
               && brokenRecords.batchCount - seenBrokenBatchCount < BROKEN_BATCHES_PER_TURN;
-      if (!isPlanning
-          && !yields
-          && hasAdmittedSlots()
-          && getFreeCount() > 0
-          && log.isReady()) {
+      if (!isPlanning && !yields && hasAdmittedSlots() && getFreeCount() > 0 && log.isReady()) {
         isPlanning = true;
         batchCount++;
         seenBrokenBatchCount = brokenRecords.batchCount;
@@ -510,7 +514,9 @@ public final class Restorer
 
     private int getFreeCount() {
       long nowNanos = scheduler.getNanos();
-      return selectWindow().getFreeCount(restorationClass == RestorationClass.BROKEN ? nowNanos - backlogStartNanos : 0);
+      return selectWindow()
+          .getFreeCount(
+              restorationClass == RestorationClass.BROKEN ? nowNanos - backlogStartNanos : 0);
     }
 
     private boolean hasAdmittedSlots() {

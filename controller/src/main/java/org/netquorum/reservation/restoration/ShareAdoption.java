@@ -99,7 +99,7 @@ final class ShareAdoption {
     clearSuspects();
   }
 
-  private void clearSuspects() {
+  void clearSuspects() {
     suspectsBySlot.clear();
     suspectedClasses.clear();
     progressingClasses.clear();
