@@ -95,6 +95,8 @@ public record Replica(
   /** Called on each tick. */
   public void updateBatchExtension() {
     long roundTripNanos = getMajorityRoundTripNanos();
+    batchExtension.updateQueueDelay(
+        getNanos(), log.getLastIndex(), commitTracker.getAppliedIndex(), roundTripNanos);
     batchExtension.updateRate(
         getNanos(),
         commitTracker.getDeliveredBytes(),
