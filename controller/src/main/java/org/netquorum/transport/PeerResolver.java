@@ -1,5 +1,6 @@
 package org.netquorum.transport;
 
+import com.google.common.net.InetAddresses;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
@@ -26,10 +27,14 @@ final class PeerResolver {
    * Starts a lookup, and returns the last known address without waiting for it, if there is one.
    */
   CompletableFuture<InetAddress> resolveHost(String host) {
+    // A partition causes thousands of dials a second, and a literal needs no thread.
+    InetAddress known = addressesByHost.get(host);
+    if (known != null && InetAddresses.isInetAddress(host)) {
+      return CompletableFuture.completedFuture(known);
+    }
     CompletableFuture<InetAddress> pending =
         lookupsByHost.compute(
             host, (_, last) -> last == null || last.isDone() ? startLookup(host) : last);
-    InetAddress known = addressesByHost.get(host);
     return known == null ? pending : CompletableFuture.completedFuture(known);
   }
 
