@@ -13,9 +13,9 @@ import java.util.Objects;
  *
  * <p>Resending a proposal that only waits in a backlog would multiply the load that caused the
  * backlog (journal/wan-measurements.md). The leader takes one controller's proposals of one {@link
- * WorkClass} in order. An overdue proposal is therefore lost only if a later one of its class has
- * been decided, or none has for twice {@link #getDecisionLatencyNanos}. A change of leader loses
- * all of them.
+ * WorkClass} in order. An overdue proposal is therefore lost only if a later one of its class was
+ * decided 200 ms ago, or none has for twice {@link #getDecisionLatencyNanos}. A change of leader
+ * loses all of them.
  */
 public final class ProposalTracker {
   /** The minimum timeout, several times a commit across a continent. */
@@ -34,6 +34,11 @@ public final class ProposalTracker {
     /** Returns false once the proposal is decided or no longer matters. Called periodically. */
     boolean isAwaited(long proposalId);
 
+    /** Returns whether a proposal that is no longer awaited has ended without its decision. */
+    default boolean isAbandoned(long proposalId) {
+      return false;
+    }
+
     /** The proposal should be sent again. This copy may nevertheless still take effect. */
     void onLost();
 
@@ -48,8 +53,27 @@ public final class ProposalTracker {
     }
   }
 
-  private record Entry(
-      long id, WorkClass workClass, long sentNanos, boolean isResent, Proposer proposer) {}
+  /** The leader decides a proposal after later ones if it searches for it or defers it. */
+  private static final int REORDERING_CHECK_COUNT = 3;
+
+  private static final class Entry {
+    final long id;
+    final WorkClass workClass;
+    final long sentNanos;
+    final boolean isResent;
+    final Proposer proposer;
+
+    /** The checks that have found a later proposal of the class decided. */
+    int overtakenCheckCount;
+
+    Entry(long id, WorkClass workClass, long sentNanos, boolean isResent, Proposer proposer) {
+      this.id = id;
+      this.workClass = workClass;
+      this.sentNanos = sentNanos;
+      this.isResent = isResent;
+      this.proposer = proposer;
+    }
+  }
 
   private final Scheduler scheduler;
   private final Long2ObjectLinkedOpenHashMap<Entry> entriesById =
@@ -97,10 +121,10 @@ public final class ProposalTracker {
   public void onProposalShed(long proposalId) {
     Entry entry = entriesById.get(proposalId);
     // Work of the other classes is repeated, and so waits for its timeout.
-    if (entry != null && entry.workClass().isSheddable()) {
+    if (entry != null && entry.workClass.isSheddable()) {
       entriesById.remove(proposalId);
-      if (entry.proposer().isAwaited(proposalId)) {
-        entry.proposer().onShed();
+      if (entry.proposer.isAwaited(proposalId)) {
+        entry.proposer.onShed();
       }
     }
   }
@@ -119,20 +143,24 @@ public final class ProposalTracker {
         .values()
         .removeIf(entry -> (areAllLost || recordIfLost(entry, nowNanos)) && lostEntries.add(entry));
     isResending = true;
-    lostEntries.forEach(entry -> entry.proposer().onLost());
+    lostEntries.forEach(entry -> entry.proposer.onLost());
     isResending = false;
   }
 
   private boolean recordIfDecided(Entry entry, long nowNanos) {
-    if (entry.proposer().isAwaited(entry.id())) {
+    if (entry.proposer.isAwaited(entry.id)) {
       return false;
     }
-    int ordinal = entry.workClass().ordinal();
+    // A timeout or a cancellation says nothing about the proposals before it.
+    if (entry.proposer.isAbandoned(entry.id)) {
+      return true;
+    }
+    int ordinal = entry.workClass.ordinal();
     lastDecisionNanos[ordinal] = nowNanos;
     recordLatency(entry, nowNanos);
     // The decision of a resent proposal may be that of its first copy, which overtook nothing.
-    if (!entry.isResent()) {
-      newestDecidedIds[ordinal] = Math.max(newestDecidedIds[ordinal], entry.id());
+    if (!entry.isResent) {
+      newestDecidedIds[ordinal] = Math.max(newestDecidedIds[ordinal], entry.id);
     }
     return true;
   }
@@ -140,28 +168,29 @@ public final class ProposalTracker {
   private void recordLatency(Entry entry, long nowNanos) {
     // The decision may be that of a copy that timed out. Without that sample, a latency above the
     // timeout would never be measured.
-    Entry timedOutEntry = timedOutEntries.remove(entry.workClass());
-    long latencyNanos = nowNanos - Objects.requireNonNullElse(timedOutEntry, entry).sentNanos();
+    Entry timedOutEntry = timedOutEntries.remove(entry.workClass);
+    long latencyNanos = nowNanos - Objects.requireNonNullElse(timedOutEntry, entry).sentNanos;
     // The leader delays background work on purpose.
-    if (entry.workClass() != WorkClass.BACKGROUND) {
+    if (entry.workClass != WorkClass.BACKGROUND) {
       decisionLatencyNanos = Math.clamp(latencyNanos, decisionLatencyNanos, MAX_TIMEOUT_NANOS);
     }
   }
 
   private boolean recordIfLost(Entry entry, long nowNanos) {
-    long ageNanos = nowNanos - entry.sentNanos();
-    if (ageNanos < entry.proposer().getTimeoutNanos()) {
+    long ageNanos = nowNanos - entry.sentNanos;
+    int ordinal = entry.workClass.ordinal();
+    entry.overtakenCheckCount += newestDecidedIds[ordinal] > entry.id ? 1 : 0;
+    if (ageNanos < entry.proposer.getTimeoutNanos()) {
       return false;
     }
-    int ordinal = entry.workClass().ordinal();
-    if (newestDecidedIds[ordinal] > entry.id()) {
+    if (entry.overtakenCheckCount > REORDERING_CHECK_COUNT) {
       return true;
     }
     long timeoutNanos = Math.clamp(2 * decisionLatencyNanos, TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
     if (ageNanos < timeoutNanos || nowNanos - lastDecisionNanos[ordinal] < timeoutNanos) {
       return false;
     }
-    timedOutEntries.putIfAbsent(entry.workClass(), entry);
+    timedOutEntries.putIfAbsent(entry.workClass, entry);
     return true;
   }
 }

@@ -18,6 +18,7 @@ class ProposalTrackerTest {
     final WorkClass workClass;
     long proposalId;
     boolean isDecided;
+    boolean isAbandoned;
     boolean resends;
 
     Sender(String name, WorkClass workClass) {
@@ -28,7 +29,12 @@ class ProposalTrackerTest {
 
     @Override
     public boolean isAwaited(long trackedId) {
-      return !isDecided && trackedId == proposalId;
+      return !isDecided && !isAbandoned && trackedId == proposalId;
+    }
+
+    @Override
+    public boolean isAbandoned(long trackedId) {
+      return isAbandoned;
     }
 
     @Override
@@ -86,6 +92,25 @@ class ProposalTrackerTest {
     overtaken.isDecided = true;
     decideSlowly(backlog.subList(2, 10));
     assertEquals(List.of("lost overtaken"), events);
+  }
+
+  @Test
+  void writeThatTimesOutOvertakesNoBacklog() {
+    List<Sender> backlog = sendBacklog();
+    sendRequest("timed out").isAbandoned = true;
+    decideSlowly(backlog);
+    assertEquals(List.of(), events);
+  }
+
+  @Test
+  void lateProposalThatIsBrieflyOvertakenIsNotResent() {
+    List<Sender> backlog = sendBacklog();
+    decideSlowly(backlog.subList(0, 8));
+    backlog.get(9).isDecided = true;
+    scheduler.advanceMillis(150);
+    backlog.get(8).isDecided = true;
+    scheduler.advanceMillis(5000);
+    assertEquals(List.of(), events);
   }
 
   private void decideAfterMillis(Sender sender, int latencyMillis) {

@@ -3,8 +3,8 @@ package org.netquorum.consensus.replica;
 import org.netquorum.consensus.Timing;
 
 /**
- * The time by which a busy or late log lengthens the interval between its batches. A batch costs every
- * controller messages, wake-ups and an fsync whatever its size (journal/peak-batching.md).
+ * The time by which a busy or late log lengthens the interval between its batches. A batch costs
+ * every controller messages, wake-ups and an fsync whatever its size (journal/peak-batching.md).
  */
 public final class BatchExtension {
   private static final long MAX_INTERVAL_NANOS = 12 * Timing.MILLISECOND;
@@ -49,8 +49,8 @@ public final class BatchExtension {
 
   /**
    * Times one entry after the other from its append until it is applied. Only two late entries in
-   * sequence count, since a single one may have waited for an election. Precedes {@link #updateRate}
-   * on each tick.
+   * sequence count, since a single one may have waited for an election. Precedes {@link
+   * #updateRate} on each tick.
    */
   void updateQueueDelay(
       long nowNanos, long lastIndex, long appliedIndex, long majorityRoundTripNanos) {
@@ -70,8 +70,8 @@ public final class BatchExtension {
 
   /**
    * The extended interval is proportional to the rate of {@code deliveredBytes}, a total. It is at
-   * most half of {@code majorityRoundTripNanos}, so a cluster in one region has no extension
-   * unless its entries are late.
+   * most half of {@code majorityRoundTripNanos}, so a cluster in one region has no extension unless
+   * its entries are late.
    */
   void updateRate(
       long nowNanos, long deliveredBytes, long baseIntervalNanos, long majorityRoundTripNanos) {

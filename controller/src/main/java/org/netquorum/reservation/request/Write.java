@@ -518,6 +518,11 @@ final class Write implements ProposalTracker.Proposer {
   }
 
   @Override
+  public boolean isAbandoned(long trackedId) {
+    return attempts.isUndecided(trackedId);
+  }
+
+  @Override
   public void onLost() {
     resendProposal(attempts.getProposalId());
   }

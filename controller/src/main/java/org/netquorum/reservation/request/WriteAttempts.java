@@ -151,6 +151,11 @@ final class WriteAttempts {
                 proposer);
   }
 
+  /** Returns whether {@code trackedId} is the last copy of an attempt that has no decision. */
+  boolean isUndecided(long trackedId) {
+    return proposal != null && trackedId == proposalId;
+  }
+
   /** Records that the leader has discarded one copy without a decision. */
   void recordShedCopy() {
     unresolvedCount--;
