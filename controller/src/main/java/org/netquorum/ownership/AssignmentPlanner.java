@@ -61,6 +61,10 @@ final class AssignmentPlanner {
     rebalancer = new Rebalancer(ingressCounts);
   }
 
+  void onLeaderChanged(long nowNanos) {
+    rebalancer.onLeaderChanged(nowNanos);
+  }
+
   /**
    * Returns whether a round may have a new result although the statuses and owners are unchanged.
    */

@@ -25,10 +25,13 @@ final class LoadMonitor {
   /** A late commit, an applied entry or a large takeover is reported for this long. */
   private static final long SIGNAL_HOLD_NANOS = 1_000_000_000;
 
-  /** An overloaded controller has a quarter more switches than the average, and this many more. */
+  /**
+   * An overloaded controller has half as many switches again as the average, and at least this many
+   * more.
+   */
   private static final int MIN_SURPLUS_COUNT = 64;
 
-  private static final int SURPLUS_DIVISOR = 4;
+  private static final int SURPLUS_DIVISOR = 2;
   private static final long OVERLOAD_HOLD_NANOS = 5_000_000_000L;
 
   /**

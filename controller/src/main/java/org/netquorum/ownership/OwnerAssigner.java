@@ -97,7 +97,8 @@ final class OwnerAssigner {
     plannedStatuses = List.of();
   }
 
-  void onLeaderChanged() {
+  void onLeaderChanged(long nowNanos) {
+    planner.onLeaderChanged(nowNanos);
     proposals.clear();
     plannedStatuses = List.of();
   }

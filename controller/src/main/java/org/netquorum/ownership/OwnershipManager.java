@@ -94,7 +94,7 @@ public final class OwnershipManager implements ConnectionListener {
             @Override
             public void onLeaderChanged() {
               loadMonitor.onLeaderChanged();
-              assigner.onLeaderChanged();
+              assigner.onLeaderChanged(scheduler.getNanos());
               nextReportNanos = 0;
               scheduler.execute(OwnershipManager.this::sendReport);
             }

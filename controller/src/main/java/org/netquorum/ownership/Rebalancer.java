@@ -22,6 +22,10 @@ final class Rebalancer {
   private static final long RELIEF_INTERVAL_NANOS = 250_000_000;
   private static final long DRAIN_DEFERRAL_NANOS = 2_000_000_000;
   private static final long REBALANCE_DEFERRAL_NANOS = 30_000_000_000L;
+
+  /** A leader keeps its switches this long, so that a series of elections moves none. */
+  private static final long LEADER_TENURE_NANOS = 15_000_000_000L;
+
   private static final int MIN_REBALANCE_COUNT = 8;
   private static final int REBALANCE_FRACTION_DIVISOR = 200;
 
@@ -83,6 +87,7 @@ final class Rebalancer {
   private final Deferral rebalanceDeferral = new Deferral(REBALANCE_DEFERRAL_NANOS);
   private boolean hasDeferredDrain;
   private boolean hasOverloadedOwner;
+  private long leaderHandoverNanos = Long.MIN_VALUE;
   private long nextReliefNanos;
   private long nextRebalanceNanos;
   private boolean rebalancing;
@@ -91,6 +96,10 @@ final class Rebalancer {
   /** {@code ingressCounts} maps a switch to the number of reservations that start at it. */
   Rebalancer(IntUnaryOperator ingressCounts) {
     this.ingressCounts = ingressCounts;
+  }
+
+  void onLeaderChanged(long nowNanos) {
+    leaderHandoverNanos = nowNanos + LEADER_TENURE_NANOS;
   }
 
   /** {@code hasNewInput} tells that the last result of rebalancing may be outdated. */
@@ -116,12 +125,15 @@ final class Rebalancer {
       nextRebalanceNanos = nowNanos + REBALANCE_INTERVAL_NANOS;
       if (round.getChangeCount() == 0) {
         List<ControllerStatus> owners =
-            statuses.stream().filter(ControllerStatus::isEligible).toList();
+            statuses.stream()
+                .filter(ControllerStatus::isEligible)
+                .filter(owner -> !round.isDedicatedLeader(owner) || nowNanos >= leaderHandoverNanos)
+                .toList();
         moveToBetterOwners(round, owners, switchCount, /* isRelief= */ false, nowNanos);
         boolean hasMoved = round.getChangeCount() > 0;
         boolean hasDeferred = rebalanceDeferral.finishRound(hasMoved, nowNanos);
         rebalancing = hasMoved || (rebalancing && hasDeferred);
-        balanced = !hasMoved && !hasDeferred;
+        balanced = !hasMoved && !hasDeferred && nowNanos >= leaderHandoverNanos;
       }
     }
   }

@@ -178,6 +178,8 @@ class AssignmentPlannerTest {
     applyRounds(10);
     planner = new AssignmentPlanner(/* leaderId= */ 7, owners, _ -> 0);
     setLoad(1, ControllerStatus.UNKNOWN_LOAD.toBuilder().setCommitsLate(true));
+    planner.onLeaderChanged(roundCount * 1_000_000_000L);
+    assertEquals(List.of(), applyRounds(14));
     applyRounds(5);
     assertEquals(0, countSwitches(7));
     assertEquals(3_750, countSwitchesOfSecondRegion());
