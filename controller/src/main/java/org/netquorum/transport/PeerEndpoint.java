@@ -12,6 +12,8 @@ import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.Member;
 import org.netquorum.runtime.PeerChannel;
@@ -31,6 +33,9 @@ final class PeerEndpoint {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
   private static final long MIN_BACKOFF_NANOS = 20_000_000;
   private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
+
+  /** For a peer that the failure detector's endpoint has lost too, and keeps dialing. */
+  private static final long MAX_DEAD_PEER_BACKOFF_NANOS = 16 * MAX_BACKOFF_NANOS;
 
   /** Added for the higher id of a pair, so that handshakes rarely cross. */
   private static final long HIGHER_ID_BACKOFF_NANOS = 250_000_000;
@@ -57,6 +62,9 @@ final class PeerEndpoint {
     /** A retry timer, a name lookup or a TCP connect is in progress. */
     boolean dialPending;
 
+    /** The action of the retry timer, while that is in progress. */
+    @Nullable Runnable retry;
+
     long backoffNanos = MIN_BACKOFF_NANOS;
   }
 
@@ -68,6 +76,8 @@ final class PeerEndpoint {
   private final Bootstrap bootstrap;
   private final PeerResolver resolver = new PeerResolver(InetAddress::getByName);
   private Observer observer = new Observer() {};
+  private IntPredicate isDead = _ -> false;
+  private IntConsumer connectionListener = _ -> {};
   private long nextErrorLogNanos;
   private List<Member> members = List.of();
   private List<Member> removedMembers = List.of();
@@ -120,6 +130,27 @@ final class PeerEndpoint {
 
   void setObserver(Observer observer) {
     this.observer = observer;
+  }
+
+  /**
+   * Leaves the dialing of dead peers mostly to {@code primary}, and dials at once when that has
+   * connected. Call it before either starts.
+   */
+  void followEndpoint(PeerEndpoint primary, IntPredicate isDead) {
+    this.isDead = isDead;
+    primary.connectionListener =
+        primary.connectionListener.andThen(peerId -> scheduler.execute(() -> resetBackoff(peers[peerId])));
+  }
+
+  private void resetBackoff(Peer peer) {
+    if (peer.backoffNanos >= MAX_BACKOFF_NANOS) {
+      peer.backoffNanos = MIN_BACKOFF_NANOS;
+      if (peer.retry != null) {
+        peer.dialPending = false;
+        peer.retry = null;
+        scheduleDial(peer);
+      }
+    }
   }
 
   void setReceiver(int topic, PeerChannel.Receiver receiver) {
@@ -213,6 +244,7 @@ final class PeerEndpoint {
       }
     }
     observer.onConnected(connection.getPeerId());
+    connectionListener.accept(connection.getPeerId());
   }
 
   void onClosed(PeerConnection connection) {
@@ -258,13 +290,20 @@ final class PeerEndpoint {
     long delayNanos =
         ThreadLocalRandom.current().nextLong(peer.backoffNanos / 2, peer.backoffNanos)
             + (settings.localId() > member.id() ? HIGHER_ID_BACKOFF_NANOS : 0);
-    peer.backoffNanos = Math.min(2 * peer.backoffNanos, MAX_BACKOFF_NANOS);
+    peer.backoffNanos = Math.min(2 * peer.backoffNanos, isDead.test(member.id()) ? MAX_DEAD_PEER_BACKOFF_NANOS : MAX_BACKOFF_NANOS);
     peer.dialPending = true;
+    Runnable retry = () -> {
+      peer.dialPending = false;
+      peer.retry = null;
+      dial(peer);
+    };
+    peer.retry = retry;
     scheduler.schedule(
         delayNanos,
         () -> {
-          peer.dialPending = false;
-          dial(peer);
+          if (retry.equals(peer.retry)) {
+            retry.run();
+          }
         });
   }
 

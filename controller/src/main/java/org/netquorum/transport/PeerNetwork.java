@@ -117,6 +117,9 @@ public final class PeerNetwork implements PeerTransport, AutoCloseable {
               }
             });
     switchEndpoint.setObserver(failureDetector);
+    for (PeerEndpoint endpoint : endpoints.subList(1, endpoints.size())) {
+      endpoint.followEndpoint(switchEndpoint, peerId -> !failureDetector.isAlive(peerId));
+    }
   }
 
   @Override

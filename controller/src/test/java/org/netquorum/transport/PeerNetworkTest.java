@@ -94,6 +94,23 @@ class PeerNetworkTest {
   }
 
   @Test
+  void mainlyTheFailureDetectorDialsADeadPeerAndTheOtherThreadsFollow() throws Exception {
+    second.blocked = true;
+    for (int count = 1; count <= 40; count++) {
+      int expectedCount = count;
+      waitUntil(() -> countRefusals("switch") >= expectedCount);
+    }
+    // Each side needs 10 attempts for a backoff of over 10 s.
+    assertTrue(countRefusals("log") <= 24, countRefusals("log") + " attempts");
+    second.blocked = false;
+    first.waitUntilConnected(second);
+  }
+
+  private long countRefusals(String threadName) {
+    return second.refusingThreadNames.stream().filter(name -> name.startsWith(threadName)).count();
+  }
+
+  @Test
   void restartedPeerReconnectsFromANewAddress() throws Exception {
     assertEquals(
         new Member(2, "région", "127.0.0.1", 0, 2, 3), first.network.findConfiguredMember(2));

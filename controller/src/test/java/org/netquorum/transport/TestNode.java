@@ -48,6 +48,7 @@ final class TestNode implements AutoCloseable {
   final PeerChannel logChannel;
   final PeerChannel switchChannel;
   final Member member;
+  final List<String> refusingThreadNames = new CopyOnWriteArrayList<>();
   volatile boolean blocked;
   volatile long delayNanos;
   private final PeerChannel probeChannel;
@@ -128,6 +129,7 @@ final class TestNode implements AutoCloseable {
   /** Only this end injects faults, so it also discards what it receives while it is blocked. */
   private void interceptConnection(int peerId, Channel channel) {
     if (blocked) {
+      refusingThreadNames.add(Thread.currentThread().getName());
       channel.close();
       return;
     }
