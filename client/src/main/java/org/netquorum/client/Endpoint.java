@@ -204,7 +204,7 @@ final class Endpoint {
             CallOptions.DEFAULT.withDeadlineAfter(PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
     ClientCalls.asyncUnaryCall(
         probe,
-        GetStatusRequest.getDefaultInstance(),
+        GetStatusRequest.newBuilder().setReadinessOnly(true).build(),
         new StreamObserver<>() {
           @Override
           public void onNext(ClusterStatus status) {

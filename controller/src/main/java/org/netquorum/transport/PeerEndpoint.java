@@ -139,7 +139,8 @@ final class PeerEndpoint {
   void followEndpoint(PeerEndpoint primary, IntPredicate isDead) {
     this.isDead = isDead;
     primary.connectionListener =
-        primary.connectionListener.andThen(peerId -> scheduler.execute(() -> resetBackoff(peers[peerId])));
+        primary.connectionListener.andThen(
+            peerId -> scheduler.execute(() -> resetBackoff(peers[peerId])));
   }
 
   private void resetBackoff(Peer peer) {
@@ -290,13 +291,17 @@ final class PeerEndpoint {
     long delayNanos =
         ThreadLocalRandom.current().nextLong(peer.backoffNanos / 2, peer.backoffNanos)
             + (settings.localId() > member.id() ? HIGHER_ID_BACKOFF_NANOS : 0);
-    peer.backoffNanos = Math.min(2 * peer.backoffNanos, isDead.test(member.id()) ? MAX_DEAD_PEER_BACKOFF_NANOS : MAX_BACKOFF_NANOS);
+    peer.backoffNanos =
+        Math.min(
+            2 * peer.backoffNanos,
+            isDead.test(member.id()) ? MAX_DEAD_PEER_BACKOFF_NANOS : MAX_BACKOFF_NANOS);
     peer.dialPending = true;
-    Runnable retry = () -> {
-      peer.dialPending = false;
-      peer.retry = null;
-      dial(peer);
-    };
+    Runnable retry =
+        () -> {
+          peer.dialPending = false;
+          peer.retry = null;
+          dial(peer);
+        };
     peer.retry = retry;
     scheduler.schedule(
         delayNanos,

@@ -10,7 +10,6 @@ import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.BackupChunk;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
-import org.netquorum.api.ControllerStatus;
 import org.netquorum.api.Done;
 import org.netquorum.api.DrainRequest;
 import org.netquorum.api.DrainResponse;
@@ -60,43 +59,22 @@ public final class ClusterGrpcService extends ClusterServiceGrpc.ClusterServiceI
   public void getStatus(GetStatusRequest request, StreamObserver<ClusterStatus> observer) {
     Caller caller = Callers.getCurrent();
     Grant grant = ApiCall.getCurrent().getGrant();
+    String tenant = grant.tenant();
+    boolean isReadinessOnly =
+        request.getReadinessOnly() || (tenant != null && !grant.canReadNetwork());
     Replies.reply(
         observer,
         () ->
-            scans
-                .submit(caller, status::summarizeView)
-                .thenCompose(
-                    summary -> statusQueries.submit(caller, () -> status.getStatus(summary, grant)))
-                .thenApply(full -> applyGrant(full, grant)));
-  }
-
-  private static ClusterStatus applyGrant(ClusterStatus full, Grant grant) {
-    String tenant = grant.tenant();
-    return tenant == null
-        ? full
-        : (grant.canReadNetwork() ? full : extractReadiness(full))
-            .toBuilder().setCallerTenant(Grant.formatTenant(tenant)).build();
-  }
-
-  /** Returns only what a client needs to choose a controller. */
-  private static ClusterStatus extractReadiness(ClusterStatus full) {
-    ClusterStatus.Builder readiness =
-        ClusterStatus.newBuilder()
-            .setClusterId(full.getClusterId())
-            .setController(full.getController())
-            .setReadinessOnly(true)
-            .setReady(full.getReady())
-            .setServing(full.getServing());
-    for (ControllerStatus member : full.getControllersList()) {
-      if (member.getId().equals(full.getController())) {
-        readiness
-            .addControllersBuilder()
-            .setId(member.getId())
-            .setAlive(member.getAlive())
-            .setDegradedReason(member.getDegradedReason().isEmpty() ? "" : "slow");
-      }
-    }
-    return readiness.build();
+            (isReadinessOnly
+                    ? statusQueries.submit(caller, status::getReadiness)
+                    : scans
+                        .submit(caller, status::summarizeView)
+                        .thenCompose(summary ->
+                            statusQueries.submit(caller, () -> status.getStatus(summary, grant))))
+                .thenApply(reply ->
+                    tenant == null
+                        ? reply
+                        : reply.toBuilder().setCallerTenant(Grant.formatTenant(tenant)).build()));
   }
 
   @Override

@@ -89,6 +89,27 @@ public final class StatusReporter {
     return getStatus(summarizeView(), Grant.UNRESTRICTED);
   }
 
+  /** Returns only what a client needs to choose a controller. */
+  public ClusterStatus getReadiness() {
+    return createStatus(ConnectionLimiter.PROCESS.findProblem().isEmpty())
+        .setReadinessOnly(true)
+        .addControllers(
+            ControllerStatus.newBuilder()
+                .setId(Member.formatId(config.id()))
+                .setAlive(true)
+                .setDegradedReason(health.isDegraded(config.id()) ? "slow" : ""))
+        .build();
+  }
+
+  private ClusterStatus.Builder createStatus(boolean hasFreeDescriptors) {
+    boolean isServing = quorum.isReady();
+    return ClusterStatus.newBuilder()
+        .setClusterId(config.clusterId())
+        .setController(Member.formatId(config.id()))
+        .setServing(isServing)
+        .setReady(isServing && hasFreeDescriptors && !health.isDegraded(config.id()));
+  }
+
   /** The problems name only reservations within {@code grant}. */
   public ClusterStatus getStatus(ViewSummary summary, Grant grant) {
     LogAdministration.LogStatus logStatus = log.getAdministration().getStatus();
@@ -100,15 +121,10 @@ public final class StatusReporter {
       ownedCounts[owners.getOwner(index).controllerId()] +=
           inventory.isSwitchRemoved(index) ? 0 : 1;
     }
-    boolean isServing = quorum.isReady();
     Optional<String> descriptorProblem = ConnectionLimiter.PROCESS.findProblem();
     ClusterStatus.Builder status =
-        ClusterStatus.newBuilder()
-            .setClusterId(config.clusterId())
-            .setController(Member.formatId(config.id()))
+        createStatus(descriptorProblem.isEmpty())
             .setClusterVersion(log.getClusterVersion())
-            .setServing(isServing)
-            .setReady(isServing && descriptorProblem.isEmpty() && !health.isDegraded(config.id()))
             .setCaughtUp(hasCaughtUp())
             .setLeader(Member.formatId(log.getLeaderId()))
             .setTerm(logStatus.term())
