@@ -54,8 +54,10 @@ Only the refusal figures and the origin's decision to propose cannot, since they
 
 The options that lost were reasoned about, not built.
 
-**Still approximate.** `max_bandwidth_mbps` counts victims that cannot confirm, and more than 1,024, unless the refused bandwidth itself would fit with them; then it counts no victims at all.
+**Still approximate.** `max_bandwidth_mbps` counts victims that cannot confirm, unless the refused bandwidth itself would fit with them; then it counts no victims at all.
 A hold keeps only link bandwidth, so a concurrent write that takes the winner's last meter still interrupts its victims in vain.
+
+The cost of a selection, and the end of the limit of victims, are in [mass preemption](mass-preemption.md).
 
 ## As built at commit 9f978fd3
 

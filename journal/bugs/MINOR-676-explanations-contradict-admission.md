@@ -17,7 +17,9 @@
 | A dry run whose victims cannot confirm | Succeeded; it now selects victims like the request |
 | `simulate` with victims or releases at unreachable sources | Counted them as free; fixed |
 | The wait for unconfirmed releases | Had its own requirement, without the standby path; fixed |
-| The figure beside victims that cannot confirm, or more than 1,024 | Still approximate |
+| The figure beside more than 1,024 victims | Exact, since that [limit is gone](../mass-preemption.md#no-limit-of-victims) |
+| The figure beside victims that cannot confirm | Still approximate |
 
 **What remains,** noted during the fix. The figure comes from the bookings, which do not show that a victim cannot confirm. Beside such a victim of 40 Mbit/s, a refusal states 100 although only 60 are admitted.
+An exact figure needs the records of all unresponsive switches, which only the state thread may read. In a partition that would cost it milliseconds per refusal, by estimate, so it was not built.
 Expected failure: `PreemptionPlanningTest.refusalCountsTheBandwidthOfAVictimThatCannotConfirm`.

@@ -1,4 +1,4 @@
-# MINOR-759: a raised first meter id frees no meter in use (open)
+# MINOR-759: a raised first meter id frees no meter in use
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause**, by reading. `RuleTable` adopts the lower meters that its rules use, and nothing moves them.
 
-**No fix was attempted yet.** The ingress rule could get a new meter, as it does in a move.
+**Fix.** An ingress rule whose meter is below the first id gets a new one, in one rule change, as in a move. A switch without a free meter reports the refusal, and keeps the old one until it has room.
 
-**Expected failure.** `HistoryBreakTest.raisedFirstMeterIdFreesNoMeterInUse`.
+**Tests.** `HistoryBreakTest.raisedFirstMeterIdFreesTheLowerMetersWithoutLoss`, `InstallationTest.meterBelowTheFirstIdIsReplaced`. The latter and `FirstMeterIdTest` had asserted that the low meters stay.
+
+**Cost.** One extra burst per reservation, once.

@@ -11,4 +11,6 @@
 **Test.** `HistoryBreakTest.noIdentifierOfTheLostHistoryIsIssuedAgain`. **Cost.** Longer deltas in one page of each ring.
 
 **What remains.** An independent model tester of recoveries put back a directory from before `finalize-upgrade`. That returns the cluster to version 4, which skips no event numbers, so 3 and 4 were issued again, and a second write with one `expected_revision` succeeded.
-Expected failure, for the event numbers: `ReturnBeforeFinalizationTest.directoriesFromBeforeTheFinalizationRepeatEventNumbers`.
+The next `finalize-upgrade` now skips the event numbers if a break preceded it (`ReturnBeforeFinalizationTest.secondFinalizationContinuesAboveTheLostEventNumbers`).
+Until then no fix is possible in the state: at version 4, a replica of 0.4.0 may apply the same log, and must get the same numbers and revisions. A leader could refuse an outdated `expected_revision` by itself, but version 4 does not store when the break was.
+Expected failure, for the event numbers: `ReturnBeforeFinalizationTest.eventNumbersRepeatUntilTheFinalization`.
