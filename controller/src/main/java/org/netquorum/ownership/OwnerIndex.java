@@ -20,10 +20,10 @@ final class OwnerIndex {
     long assignedIndex;
   }
 
-  private record Process(int controllerId, long incarnation) {}
+  private record OwnerProcess(int controllerId, long incarnation) {}
 
   private final OwnerTable owners;
-  private final Map<Process, Share> sharesByProcess = new HashMap<>();
+  private final Map<OwnerProcess, Share> sharesByProcess = new HashMap<>();
   private final BitSet changedSwitches = new BitSet();
   private long indexedRevision = -1;
 
@@ -72,7 +72,7 @@ final class OwnerIndex {
     if (owner.epoch() > owners.findReplacedOwner(inventory, switchIndex).epoch()) {
       Share share =
           sharesByProcess.computeIfAbsent(
-              new Process(owner.controllerId(), owner.incarnation()), _ -> new Share());
+              new OwnerProcess(owner.controllerId(), owner.incarnation()), _ -> new Share());
       share.switches.set(switchIndex);
       share.assignedIndex = Math.max(share.assignedIndex, owner.index());
     }
