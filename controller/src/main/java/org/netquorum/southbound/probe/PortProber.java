@@ -102,6 +102,12 @@ final class PortProber extends ProbeScheduler.Task {
   /** Whether this prober has measured the MTU since the last fault or carrier loss. */
   private boolean isMeasured;
 
+  /**
+   * The first measurement of a link waits for its turn before the verification, not after it: paths
+   * would otherwise get segments for long that may not fit the link.
+   */
+  private boolean hasMeasurementPermit;
+
   /** Whether a previous owner has measured the largest MTU, which the second round repeats. */
   private boolean hasInheritedMaxMtu;
 
@@ -222,6 +228,7 @@ final class PortProber extends ProbeScheduler.Task {
     } else if (hasCarrier) {
       stage = Stage.IDLE;
       pollMillis = MIN_POLL_MILLIS;
+      hasMeasurementPermit = false;
       resumeStep();
     }
   }
@@ -233,7 +240,11 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private Priority getAttemptPriority() {
-    return stage == Stage.MEASURING_MTU ? Priority.MEASUREMENT : priority;
+    return stage == Stage.MEASURING_MTU && !hasMeasurementPermit ? Priority.MEASUREMENT : priority;
+  }
+
+  private boolean isUnmeasuredLink() {
+    return result.state() == State.PENDING && result.mtuBytes() == 0;
   }
 
   @Override
@@ -248,6 +259,9 @@ final class PortProber extends ProbeScheduler.Task {
       stage = Stage.IDLE;
       scheduleStep(priority, pollMillis);
       pollMillis = Math.min(2 * pollMillis, MAX_POLL_MILLIS);
+    } else if (stage == Stage.IDLE && isUnmeasuredLink() && !hasMeasurementPermit) {
+      hasMeasurementPermit = true;
+      probes.scheduler.submitStep(this, Priority.MEASUREMENT);
     } else if (stage == Stage.IDLE) {
       startRound();
     } else if (attemptCount > 0 && mayAttemptBeQueued()) {
@@ -335,6 +349,7 @@ final class PortProber extends ProbeScheduler.Task {
 
   private void startRound() {
     announcementDeadlineNanos = Long.MAX_VALUE;
+    hasMeasurementPermit |= isUnmeasuredLink();
     nonce = parent.createNonce();
     stage = Stage.VERIFYING;
     attemptCount = 0;
@@ -363,7 +378,7 @@ final class PortProber extends ProbeScheduler.Task {
     if (stage == Stage.MEASURING_MTU) {
       return ProbeSizes.listMtusBytes(result.mtuBytes(), returnedMtuBytes, attemptCount == 0);
     }
-    if (attemptCount == 0 && result.state() == State.PENDING && result.mtuBytes() == 0) {
+    if (attemptCount == 0 && isUnmeasuredLink()) {
       return ProbeSizes.INITIAL_MTUS_BYTES;
     }
     return attemptCount == 0 && isMtuFinal()
@@ -434,8 +449,9 @@ final class PortProber extends ProbeScheduler.Task {
       stage = Stage.MEASURING_MTU;
       attemptCount = 0;
       // A flapping port mostly loses its carrier before this step.
-      scheduleStep(Priority.MEASUREMENT, priority == Priority.FLAPPING ? MAX_POLL_MILLIS : 0);
+      int delayMillis = priority == Priority.FLAPPING ? MAX_POLL_MILLIS : 0;
       priority = Priority.BACKGROUND;
+      scheduleStep(getAttemptPriority(), delayMillis);
     } else {
       recordReturnedMtu(mtuBytes);
       if (returnedMtuBytes == PathOverhead.MAX_MTU_BYTES) {
@@ -458,6 +474,7 @@ final class PortProber extends ProbeScheduler.Task {
 
   private void finishMeasurement() {
     isMeasured = true;
+    hasMeasurementPermit = false;
     setResult(
         new ProbeResult(result.state(), Math.max(returnedMtuBytes, PathOverhead.MIN_MTU_BYTES)));
     finishVerifiedRound();

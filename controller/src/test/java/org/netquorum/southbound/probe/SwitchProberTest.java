@@ -168,17 +168,29 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   }
 
   @Test
-  void lateFeedSlowsMeasurementsButNoVerification() {
+  void lateFeedSlowsNewLinksButNotTheMeasurementOfAVerifiedOne() {
     isFeedLate = true;
     events.runFor(20);
     restartProber();
     events.runFor(1000);
-    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+    assertEquals(100, countLinks(State.VERIFIED), 5);
     assertEquals(100, countResults(ProbeResult.FULLY_VERIFIED), 5);
 
     isFeedLate = false;
     events.runFor(1000);
     assertEquals(LINK_COUNT, countResults(ProbeResult.FULLY_VERIFIED));
+  }
+
+  @Test
+  void lateFeedSlowsRepeatedMeasurementsButNoVerification() {
+    reportedResult = new ProbeResult(State.PENDING, PathOverhead.MAX_MTU_BYTES);
+    isFeedLate = true;
+    events.runFor(20);
+    restartProber();
+    events.runFor(1000);
+
+    assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+    assertEquals(100, sentFrames.stream().filter(frame -> frame.mtuBytes() > 1526).count(), 5);
   }
 
   /** WRONG-801. */
