@@ -3,6 +3,7 @@ package org.netquorum.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -150,6 +151,25 @@ class SlowHostTest {
     deployment.getNetwork().setExtraDelayMillis(ControlNetwork.getSwitchAddress(0), 600);
     deployment.getEvents().runFor(30_000);
     assertEquals(epochs, listEpochs());
+  }
+
+  @Test
+  void hostThatIsSlowRepeatedlyLosesItsSwitchesOnce() {
+    int slowId = getLeaderId() % MEMBER_COUNT + 1;
+    List<Long> epochs = List.of();
+    for (int episode = 0; episode < 2; episode++) {
+      deployment.getEvents().runFor(episode * 16_000);
+      deployment.getNetwork().setExtraDelayMillis(slowId, 150);
+      deployment.getEvents().runFor(3_000);
+      deployment.getNetwork().setExtraDelayMillis(slowId, 0);
+      assertEquals(0, countOwnedSwitches(slowId));
+      epochs = episode == 0 ? listEpochs() : epochs;
+    }
+    List<Long> expectedEpochs = epochs;
+    expectFailure(
+        "OUTAGE-540",
+        "switches moved again",
+        () -> assertEquals(expectedEpochs, listEpochs(), "switches moved again"));
   }
 
   private int countOwnedSwitches(int id) {
