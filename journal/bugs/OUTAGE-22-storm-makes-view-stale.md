@@ -23,3 +23,7 @@ The cores were saturated, and each switch thread got a third of one. A profile o
 **Test.** `ViewAvailabilityTest.burstThatWaitsForItsEncoderIsNotRefused`. On 3 controllers that shared 4 busy cores, 6 HTTP bursts of 900 reads of 2,400 links had 298 refusals before the fix. Two runs after it had 2 and 0, and 3,600 gRPC reads had none.
 
 **Cost.** A read in a burst may run several times. A reply whose own encoding takes over 100 ms can still be refused, as in a process that has just started.
+
+## With 48 controllers
+
+The cause is now [traced](../view-under-load.md): collection pauses and waits for a core exceed the 100 ms that a local cluster leaves below the age bound. A report of the storm costs a third less, but the bug stays open.

@@ -11,6 +11,8 @@ The limit is needed, since a far switch that has died with its carrier up looks 
 
 **Failed attempt.** Waiting only for the far switch, without further probes, left up to 68 suspect links in the next start. Between two overloaded emulators, a full queue can discard frames, so no wait alone brings them back.
 
+**Result.** In the next run, which had much less CPU time for the controllers, none of them logged a suspect link.
+
 **Test.** `SwitchProberTest.lateSwitchesDelayTheVerdictOnLostProbes`.
 
 **Cost.** A link to a dead switch that keeps its carrier is found 8 s after the first lost probe, instead of 3 s. The longest period is 10 s shorter.
