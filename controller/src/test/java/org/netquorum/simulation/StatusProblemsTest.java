@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.ClusterServiceGrpc;
+import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
 import org.netquorum.api.Match;
@@ -18,6 +21,7 @@ import org.netquorum.consensus.ConsensusOptions;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.runtime.WorkerPool;
 
 /** The status of every controller has a problem while a reservation has a fault. */
 class StatusProblemsTest {
@@ -68,6 +72,15 @@ class StatusProblemsTest {
     deployment.getEvents().runFor(10_000);
     reservePath("r1", 1, 10);
     assertProblems();
+  }
+
+  @Test
+  void healthCheckNeedsNoScanOfTheNetwork() {
+    deployment.getHost(1).getPoolThread(WorkerPool.SEARCH).pause();
+    ClusterStatus status =
+        deployment.startCall(1, ClusterServiceGrpc.getGetStatusMethod(), GetStatusRequest.newBuilder().setReadinessOnly(true).build()).awaitResponse();
+    assertTrue(status.getReady() && status.getServing() && status.getReadinessOnly(), status.toString());
+    assertEquals(0, status.getSwitchCount());
   }
 
   @Test
