@@ -78,8 +78,14 @@ class StatusProblemsTest {
   void healthCheckNeedsNoScanOfTheNetwork() {
     deployment.getHost(1).getPoolThread(WorkerPool.SEARCH).pause();
     ClusterStatus status =
-        deployment.startCall(1, ClusterServiceGrpc.getGetStatusMethod(), GetStatusRequest.newBuilder().setReadinessOnly(true).build()).awaitResponse();
-    assertTrue(status.getReady() && status.getServing() && status.getReadinessOnly(), status.toString());
+        deployment
+            .startCall(
+                1,
+                ClusterServiceGrpc.getGetStatusMethod(),
+                GetStatusRequest.newBuilder().setReadinessOnly(true).build())
+            .awaitResponse();
+    assertTrue(
+        status.getReady() && status.getServing() && status.getReadinessOnly(), status.toString());
     assertEquals(0, status.getSwitchCount());
   }
 

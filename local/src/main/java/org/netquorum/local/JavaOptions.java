@@ -1,5 +1,6 @@
 package org.netquorum.local;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,14 +48,18 @@ record JavaOptions(List<String> controller, List<String> emulator) {
     List<String> controllerOptions = new ArrayList<>(common);
     controllerOptions.add("-XX:JavaPriority" + ThreadPriorities.LOW_PRIORITY + "_To_OSPriority=8");
     // At most 3,500 probes/s per core, which is a quarter of its time (journal/host-load.md).
-    int probeExtensionMillis = Math.clamp(switchCount * 1000L / (3500L * coreCount) - 120, 0, 140);
-    controllerOptions.add("-Dnetquorum.probeExtensionMillis=" + probeExtensionMillis);
-    controllerOptions.add("-D" + ProcessPriority.PROPERTY + "=" + (probeExtensionMillis > 0));
+    controllerOptions.add(
+        "-Dnetquorum.probeExtensionMillis="
+            + Math.clamp(switchCount * 1000L / (3500L * coreCount) - 120, 0, 140));
 
-    // A maximum heap costs only address space until it is used. The initial heap avoids page
-    // faults within collections while the state grows, and the young generation's size bounds the
-    // pauses.
-    int controllerMebibytes = 160 + switchCount / 40;
+    // A maximum heap costs only address space until it is used. The initial heap avoids full
+    // collections while the state grows, and the young generation's size bounds the pauses. A full
+    // collection outlasts the failure detector, so the heaps take up to half of the memory.
+    long memoryMebibytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    int controllerMebibytes =
+        Math.clamp(
+            memoryMebibytes / 2 / controllerCount, 160 + switchCount / 64, 160 + switchCount / 24);
     int emulatorMebibytes = 128 + switchCount / 256 + switchCount / emulatorCount / 10;
     List<String> emulatorOptions = new ArrayList<>(common);
     emulatorOptions.add("-XX:CompilerThreadPriority=" + ThreadPriorities.COMPILER_NICE_VALUE);
