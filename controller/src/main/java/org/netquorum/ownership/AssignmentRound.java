@@ -113,6 +113,10 @@ final class AssignmentRound {
     });
   }
 
+  List<ControllerStatus> listEligibleControllers() {
+    return List.of(eligibleControllers);
+  }
+
   int getChangeCount() {
     return keys.size();
   }

@@ -192,7 +192,7 @@ final class Rebalancer {
                     .thenComparingInt(round::getSwitchCount)
                     .reversed())
             .toList()) {
-      BitSet switches = round.copySwitches(owner);
+      BitSet switches = findMovableSwitches(round, owner);
       for (int switchIndex = switches.nextSetBit(0);
           switchIndex >= 0 && round.getChangeCount() < maxChangeCount;
           switchIndex = switches.nextSetBit(switchIndex + 1)) {
@@ -215,6 +215,23 @@ final class Rebalancer {
       moveSwitch(
           round, oversizedIndex, requireNonNull(findBetterOwner(round, oversizedIndex)), isRelief);
     }
+  }
+
+  /** Omits most switches that have no better owner, without comparing their controllers. */
+  private BitSet findMovableSwitches(AssignmentRound round, ControllerStatus owner) {
+    BitSet switches = round.copySwitches(owner);
+    if (round.isDedicatedLeader(owner)) {
+      return switches;
+    }
+    BitSet movable = (BitSet) owner.distantSwitches().clone();
+    for (ControllerStatus candidate : round.listEligibleControllers()) {
+      if (!round.isDedicatedLeader(candidate) && isImbalanced(round, owner, candidate)) {
+        movable.or(candidate.connectedSwitches());
+      }
+    }
+    switches.stream().filter(index -> !round.isInRegion(owner, index)).forEach(movable::set);
+    switches.and(movable);
+    return switches;
   }
 
   private static void moveSwitch(
@@ -257,6 +274,11 @@ final class Rebalancer {
     if (round.isDedicatedLeader(owner) || round.isDedicatedLeader(candidate)) {
       return !round.isDedicatedLeader(candidate);
     }
+    return isImbalanced(round, owner, candidate);
+  }
+
+  private boolean isImbalanced(
+      AssignmentRound round, ControllerStatus owner, ControllerStatus candidate) {
     int ownerCount = round.getSwitchCount(owner);
     return ownerCount - round.getSwitchCount(candidate)
         > Math.max(
