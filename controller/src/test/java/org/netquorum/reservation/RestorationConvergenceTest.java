@@ -35,7 +35,10 @@ class RestorationConvergenceTest {
     cluster.advanceMillis(65_000);
     assertEquals(expectedSequence, cluster.getState().getLastSequence());
     assertTrue(
-        cluster.getState().copyRecords().anyMatch(record -> record.downReason() == DownReason.PREEMPTED));
+        cluster
+            .getState()
+            .copyRecords()
+            .anyMatch(record -> record.downReason() == DownReason.PREEMPTED));
   }
 
   /** Returns a ring with one chord per switch. */
@@ -44,7 +47,8 @@ class RestorationConvergenceTest {
     for (int source = 0; source < SWITCH_COUNT; source++) {
       for (int distance : List.of(1, 2 + random.nextInt(SWITCH_COUNT - 3))) {
         links.add(
-            "s%d s%d 400 %d".formatted(source, (source + distance) % SWITCH_COUNT, 50 + random.nextInt(500)));
+            "s%d s%d 400 %d"
+                .formatted(source, (source + distance) % SWITCH_COUNT, 50 + random.nextInt(500)));
       }
     }
     return new ScriptedCluster(links.toArray(String[]::new));
@@ -57,7 +61,8 @@ class RestorationConvergenceTest {
     if (random.nextInt(3) == 0) {
       options = options.withProtection(DemandOptions.Protection.STANDBY);
     }
-    var endpoints = new WriteRequest.Endpoints("s" + source, "s" + destination, 3000, null, options);
+    var endpoints =
+        new WriteRequest.Endpoints("s" + source, "s" + destination, 3000, null, options);
     cluster.submit(2, Request.Kind.RESERVE, id, 0, 1 + random.nextInt(60), endpoints);
   }
 }

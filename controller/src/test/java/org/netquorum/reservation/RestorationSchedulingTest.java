@@ -157,6 +157,19 @@ class RestorationSchedulingTest {
   }
 
   @Test
+  void briefSuspicionDuringSlowCommitsChangesNoShare() {
+    createSlowCluster();
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(1500);
+    cluster.suspectController(2);
+    cluster.advanceMillis(500);
+    cluster.linkStates.suspectedIds.clear();
+    cluster.advanceMillis(10_000);
+    assertEquals(6000, cluster.getBookedMbps(1));
+    assertEquals(0, cluster.sumCounter(Counter.RESTORE_OUTDATED));
+  }
+
+  @Test
   void degradedControllerLeavesItsShareToTheOthers() {
     cluster = new ScriptedCluster("a b 9000 1", "a b 9000 2");
     reservePaths(30, "ab", 1, 4);

@@ -24,7 +24,7 @@ import org.netquorum.southbound.openflow.FlowKeyCodec;
 final class ScriptedLinks implements LinkStateTable, SwitchStateTable, PeerHealth {
   NestedPrefixSupport nestedPrefixSupport = NestedPrefixSupport.SUPPORTED;
   private final Map<Integer, LinkState> linkStates = new HashMap<>();
-  private final Set<Integer> suspectedIds = new HashSet<>();
+  final Set<Integer> suspectedIds = new HashSet<>();
   final Set<Integer> degradedIds = new HashSet<>();
   int staleSwitchIndex = -1;
   int portSpeedMbps;

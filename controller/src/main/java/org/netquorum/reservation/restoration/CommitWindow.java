@@ -34,18 +34,23 @@ final class CommitWindow {
     this.targetLatencyNanos = targetLatencyNanos;
   }
 
+  /** See {@link #getMinFreeCount} for {@code backlogNanos}. */
+  int getFreeCount(long nowNanos, long backlogNanos) {
+    if (undecidedCount == 0 && nowNanos - lastEndNanos > IDLE_NANOS) {
+      size = 0;
+    }
+    return Math.max((int) limitSize(size) - undecidedCount, getMinFreeCount(backlogNanos));
+  }
+
   /**
    * The latency may have another cause, which must not keep paths broken for long. So the window
    * has a minimum that grows with {@code backlogNanos}, the time for which broken paths have
    * waited.
    */
-  int getFreeCount(long nowNanos, long backlogNanos) {
-    if (undecidedCount == 0 && nowNanos - lastEndNanos > IDLE_NANOS) {
-      size = 0;
-    }
-    double minFactor =
+  int getMinFreeCount(long backlogNanos) {
+    double factor =
         Math.min(MAX_BACKLOG_FACTOR, 1 + (double) backlogNanos / BACKLOG_NANOS_PER_BASE);
-    return (int) limitSize(Math.max(size, minFactor * baseSize.getAsInt())) - undecidedCount;
+    return (int) limitSize(factor * baseSize.getAsInt()) - undecidedCount;
   }
 
   private double limitSize(double requestedSize) {

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.restoration;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,6 +44,9 @@ public final class FailureScanner implements ReservationTable.Listener {
   /** The minimum time between the scans that follow a change of a link without a new candidate. */
   private static final long RETRY_SCAN_NANOS = RESCAN_NANOS / 5;
 
+  /** The pause after a check of all links, per directed link. It is 100 times their cost. */
+  private static final long CHECK_PAUSE_NANOS_PER_LINK = 5000;
+
   private static final int SLOTS_PER_TASK = 1024;
 
   /**
@@ -72,6 +76,9 @@ public final class FailureScanner implements ReservationTable.Listener {
 
   /** Receives the records that need a path; one may be reported repeatedly. */
   public interface Sink {
+    /** Above one commit across a WAN. */
+    long MIN_PROGRESS_TIMEOUT_NANOS = 300_000_000L;
+
     void addAffected(ReservationRecord record);
 
     /**
@@ -122,11 +129,15 @@ public final class FailureScanner implements ReservationTable.Listener {
   private final FlappingLinks flappingLinks;
   private final ShareAdoption adoption;
 
+  /** The last time at which each other controller with a share was seen alive. */
+  private final Int2LongOpenHashMap aliveNanosById = new Int2LongOpenHashMap();
+
   private Share share = new Share(0, 1);
   private @Nullable OwnerShare ownerShare;
   private long polledFailureCount;
   private long scannedChangeCount;
   private long nextRescanNanos;
+  private long nextAllLinksNanos;
   private long nextRetryScanNanos;
   private long nextUnreachableScanNanos;
 
@@ -162,6 +173,7 @@ public final class FailureScanner implements ReservationTable.Listener {
     polledInventory = state.getInventory();
     nextRescanNanos = scheduler.getNanos();
     nextRetryScanNanos = nextRescanNanos;
+    nextAllLinksNanos = nextRescanNanos;
     nextUnreachableScanNanos = nextRescanNanos;
     flappingLinks = pathHealth.getFlappingLinks();
     unconfirmedSlots = new UnconfirmedSlots(state);
@@ -262,8 +274,11 @@ public final class FailureScanner implements ReservationTable.Listener {
       linkQuarter = (linkQuarter + 1) % 4;
       checkLinks(isFailed, linkQuarter, linkQuarter + 1);
     }
-    if (needsAllLinks) {
+    if (needsAllLinks && scheduler.getNanos() - nextAllLinksNanos >= 0) {
       needsAllLinks = false;
+      nextAllLinksNanos =
+          scheduler.getNanos()
+              + CHECK_PAUSE_NANOS_PER_LINK * state.getInventory().getDirectedLinkCount();
       needsScan = true;
       checkLinks(isFailed, 0, 4);
     }
@@ -310,7 +325,7 @@ public final class FailureScanner implements ReservationTable.Listener {
     boolean isBacklogged = sink.hasFlappingBacklog();
     long firstNumber = polledFailureCount;
     polledFailureCount = linkStates.getFailureCount();
-    for (long number = firstNumber; number < polledFailureCount && !needsAllLinks; number++) {
+    for (long number = firstNumber; number < polledFailureCount; number++) {
       int link = linkStates.getFailedLink(number);
       if (link < 0) {
         needsAllLinks = true;
@@ -435,16 +450,28 @@ public final class FailureScanner implements ReservationTable.Listener {
     return slot;
   }
 
-  /** The others exclude a degraded controller, so it excludes itself unless it is alone. */
+  /**
+   * The others exclude a degraded controller, so it excludes itself unless it is alone. Each change
+   * redistributes all slots, and an overloaded host suspects its peers in turn. So a suspected
+   * controller keeps its share for as long as the commit latency exceeds its usual bound.
+   */
   private Share computeShare() {
+    long nowNanos = scheduler.getNanos();
+    long graceNanos = sink.getProgressTimeoutNanos() - Sink.MIN_PROGRESS_TIMEOUT_NANOS;
     int rank = 0;
     int otherCount = 0;
     for (Member member : log.getMembers()) {
+      if (health.isAlive(member.id())) {
+        aliveNanosById.put(member.id(), nowNanos);
+      }
       if (member.id() != log.getLocalId()
-          && health.isAlive(member.id())
+          && aliveNanosById.containsKey(member.id())
+          && nowNanos - aliveNanosById.get(member.id()) <= graceNanos
           && !health.isDegraded(member.id())) {
         rank += member.id() < log.getLocalId() ? 1 : 0;
         otherCount++;
+      } else {
+        aliveNanosById.remove(member.id());
       }
     }
     return otherCount > 0 && health.isDegraded(log.getLocalId())

@@ -32,6 +32,11 @@ final class RestorationPlanner {
    */
   private static final long SUCCESSFUL_BATCH_NANOS = 20_000_000L;
 
+  private static final long MAX_EXTRA_NANOS = 200_000_000L;
+
+  /** A batch loses its extra time once its failed searches exceed the others by more than this. */
+  private static final int MAX_FAILURE_SURPLUS = 3;
+
   private static final long CONTENTION_WINDOW_NANOS = 100_000_000L;
 
   private static final PathPlanner.RestorationSearch NOT_SEARCHED =
@@ -100,13 +105,15 @@ final class RestorationPlanner {
 
   /**
    * Plans the first of {@code records}, and as many others as fit the time of a batch. Without
-   * candidates, only those of a {@code RESTORATION} can have {@code mayHavePath}.
+   * candidates, only those of a {@code RESTORATION} can have {@code mayHavePath}. Such a batch may
+   * take {@code handOffNanos} longer, so that slow hand-offs between threads do not dominate.
    */
   List<Plan> planBatch(
       LinkBookings bookings,
       List<ReservationRecord> records,
       int controllerCount,
-      Purpose purpose) {
+      Purpose purpose,
+      long handOffNanos) {
     long startNanos = scheduler.getNanos();
     if (startNanos >= contentionExpiryNanos) {
       contentionExpiryNanos = startNanos + CONTENTION_WINDOW_NANOS;
@@ -114,6 +121,8 @@ final class RestorationPlanner {
     }
     List<Plan> plans = new ArrayList<>();
     long limitNanos = purpose == Purpose.RESTORATION ? SUCCESSFUL_BATCH_NANOS : BATCH_NANOS;
+    long extraNanos = purpose == Purpose.RESTORATION ? Math.min(handOffNanos, MAX_EXTRA_NANOS) : 0;
+    int failureSurplus = 0;
     do {
       ReservationRecord record = records.get(plans.size());
       plans.add(
@@ -124,8 +133,11 @@ final class RestorationPlanner {
             case PROTECTION -> planProtection(bookings, record);
             case IMPROVEMENT -> planImprovement(bookings, record, controllerCount);
           });
+      failureSurplus += plans.getLast().candidates().isEmpty() ? 1 : -1;
+      extraNanos = failureSurplus > MAX_FAILURE_SURPLUS ? 0 : extraNanos;
       limitNanos = plans.getLast().candidates().isEmpty() ? BATCH_NANOS : limitNanos;
-    } while (plans.size() < records.size() && scheduler.getNanos() - startNanos < limitNanos);
+    } while (plans.size() < records.size()
+        && scheduler.getNanos() - startNanos < limitNanos + extraNanos);
     if (purpose == Purpose.PROTECTION && !plans.getLast().hasNewStandby()) {
       planRetirements(records, plans);
     }

@@ -92,10 +92,14 @@ final class RestorationWindow {
     return commits;
   }
 
-  /** See {@link CommitWindow#getFreeCount}. */
+  /** Late confirmations narrow the window only down to {@link CommitWindow#getMinFreeCount}. */
   int getFreeCount(long backlogNanos) {
     long nowNanos = scheduler.getNanos();
-    return Math.min(window.getFreeCount(nowNanos), commits.getFreeCount(nowNanos, backlogNanos));
+    return Math.min(
+        Math.max(
+            window.getFreeCount(nowNanos),
+            commits.getMinFreeCount(backlogNanos) - installationsBySlot.size()),
+        commits.getFreeCount(nowNanos, backlogNanos));
   }
 
   /** Removes an unconfirmed change of {@code slot}, which a new proposal replaces. */

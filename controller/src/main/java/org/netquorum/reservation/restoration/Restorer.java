@@ -69,6 +69,9 @@ public final class Restorer
     implements DecisionListener, ReservationTable.Listener, FailureScanner.Sink {
   private static final int BATCH_SIZE = 64;
 
+  /** For a batch after a full one. On a busy host, each waits long for its threads. */
+  private static final int BROKEN_BATCH_SIZE = 4 * BATCH_SIZE;
+
   /** While broken records are searched for, each other queue gets one batch per this many. */
   private static final int BROKEN_BATCHES_PER_TURN = 8;
 
@@ -80,9 +83,6 @@ public final class Restorer
 
   /** A record that stays down closes {@link #downBarrier} again only after this time. */
   private static final long BARRIER_PAUSE_NANOS = 1_000_000_000L;
-
-  /** Above one commit across a WAN. */
-  private static final long MIN_PROGRESS_TIMEOUT_NANOS = 300_000_000L;
 
   private static final long POLL_PERIOD_NANOS = 50_000_000L;
   private static final long STALE_RETRY_PERIOD_NANOS = 250_000_000L;
@@ -413,6 +413,10 @@ public final class Restorer
     private long topologyVersion;
     private int controllerCount;
     private List<Plan> plans = List.of();
+    private long plannedNanos;
+
+    /** The time for which the result of the last batch waited for the state thread. */
+    private long resultDelayNanos;
 
     PlanningQueue(RestorationClass restorationClass, PathPlanner pathPlanner, Purpose purpose) {
       this.restorationClass = restorationClass;
@@ -529,7 +533,11 @@ public final class Restorer
       int limit =
           purpose == Purpose.IMPROVEMENT && areSearchesFailing
               ? BATCH_SIZE
-              : Math.min(BATCH_SIZE, getFreeCount());
+              : Math.min(
+                  restorationClass == RestorationClass.BROKEN && plans.size() >= BATCH_SIZE
+                      ? BROKEN_BATCH_SIZE
+                      : BATCH_SIZE,
+                  getFreeCount());
       turnKey = takesTurns && !slots.isEmpty() ? slots.findNextKey(turnKey) : turnKey;
       while (records.size() < limit && hasAdmittedSlots()) {
         FairSlotQueue.Entry entry =
@@ -563,11 +571,13 @@ public final class Restorer
 
     @Override
     public void run() {
-      plans = planner.planBatch(bookings, records, controllerCount, purpose);
+      plans = planner.planBatch(bookings, records, controllerCount, purpose, resultDelayNanos);
+      plannedNanos = scheduler.getNanos();
     }
 
     @Override
     public void onCompleted() {
+      resultDelayNanos = scheduler.getNanos() - plannedNanos;
       List<Restore.Change> changes = new ArrayList<>();
       int successCount = 0;
       for (Plan found : plans) {
