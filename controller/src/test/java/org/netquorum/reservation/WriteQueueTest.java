@@ -415,6 +415,22 @@ class WriteQueueTest {
     assertTrue(getQueuedCount() > 0);
   }
 
+  @Test
+  void windowKeepsItsSizeWhileSlowCommitsAreFollowedByWaitsForATakeover() {
+    MovableOwners owners = new MovableOwners();
+    cluster.replicas.getFirst().manager.setOwners(owners);
+    cluster.advanceMillis(1);
+    owners.moveSwitch(cluster.getState().getInventory().findSwitch("d"));
+    owners.moveSwitch(cluster.getState().getInventory().findSwitch("e"));
+    cluster.leader.commitNanos = 600_000_000;
+    cluster.confirmsIngress = false;
+    for (int count = 0; count < 1000; count++) {
+      submitReserve("c", "e");
+      cluster.advanceMillis(3);
+    }
+    assertEquals(0, getQueuedCount());
+  }
+
   private static final class MovableOwners implements OwnerTable {
     private final List<Consumer<int[]>> listeners = new ArrayList<>();
 

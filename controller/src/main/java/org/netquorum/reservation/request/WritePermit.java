@@ -120,8 +120,9 @@ final class WritePermit {
     }
     // In an overload all writes are overdue, so the intervals between tests of their paths grow.
     boolean testsPath = unconfirmedRecord != null && ageNanos >= nextPathTestAgeNanos;
-    if ((testsPath && (findAwaitedSwitch(context::isUnreachable) >= 0 || awaitsFailover()))
-        || sharesSlot(slotKeys)) {
+    if (testsPath && (findAwaitedSwitch(context::isUnreachable) >= 0 || awaitsFailover())) {
+      releaseCommittedSlot();
+    } else if (sharesSlot(slotKeys)) {
       suspendSlot();
     } else if (testsPath) {
       nextPathTestAgeNanos = ageNanos + ageNanos / 4;
@@ -129,9 +130,18 @@ final class WritePermit {
           switchLimits.hasBacklog(switchIndex)
               || (kind != Request.Kind.RELEASE && installsNoRules(switchIndex)));
       if (limit instanceof Limit.Window && findAwaitedSwitch(takeovers::tryExemptWrite) >= 0) {
-        suspendSlot();
+        releaseCommittedSlot();
       }
     }
+  }
+
+  /**
+   * Counts the commit as a completion. In a mass takeover few writes are installed while they hold
+   * a slot, and the window would otherwise shrink to its minimum although the log keeps up.
+   */
+  private void releaseCommittedSlot() {
+    flowCacheDelayNanos = 0;
+    releaseLimit(/* isCompleted= */ true);
   }
 
   /** {@code isCompleted} is false for a write that proves no capacity of the cluster. */
