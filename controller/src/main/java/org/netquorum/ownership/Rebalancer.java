@@ -198,7 +198,7 @@ final class Rebalancer {
           switchIndex = switches.nextSetBit(switchIndex + 1)) {
         ControllerStatus better = findBetterOwner(round, switchIndex);
         if (better == null
-            || !(isRelief || round.isDedicatedLeader(owner)
+            || !((isRelief || round.isDedicatedLeader(owner))
                 ? rebalanceDeferral.admitRelief(round, better)
                 : rebalanceDeferral.admitMove(round, better, nowNanos))) {
           continue;
