@@ -7,4 +7,10 @@ In 40 s at 10,000 writes/s, 28,000 switches got a new owner, a takeover took up 
 
 At the reference size, a partition failed as many requests without the late-feed signal (the fifth table). That was not tried at the national size.
 
-**Open.** Candidates are to log the signal, to lengthen the time until a return with each repeated degradation, and to degrade nobody while a takeover is in progress.
+**Partly fixed.** Logs at the reference size confirmed the loop, and showed that the leader was degraded for the load of its role. [paced-owner-changes.md](../paced-owner-changes.md) has the rules, tests, figures and costs.
+Two runs at that size then drained no degraded controller.
+
+**Other places.** Rebalancing, the timeout of an unready follower, oscillating verdicts and repeated proposals had the same mistake, and are fixed. Interim owners are needed, and stay.
+
+**Open.** The national size was not run again. A host that is slow for 2 s, again and again, still loses and regains its switches each time, at doubling intervals (`SlowHostTest.hostThatIsSlowRepeatedlyLosesItsSwitchesOnce`).
+A process that stops for 700 ms loses them all at once, which moved about 40,000 switches in one run on a saturated machine.
