@@ -158,7 +158,7 @@ class SlowHostTest {
     int slowId = getLeaderId() % MEMBER_COUNT + 1;
     List<Long> epochs = List.of();
     for (int episode = 0; episode < 2; episode++) {
-      deployment.getEvents().runFor(episode * 16_000);
+      deployment.getEvents().runFor(episode * 16_000L);
       deployment.getNetwork().setExtraDelayMillis(slowId, 150);
       deployment.getEvents().runFor(3_000);
       deployment.getNetwork().setExtraDelayMillis(slowId, 0);
