@@ -42,7 +42,7 @@ Its verification is a read of the log, so no reply without `partial` is possible
 | The storm's reports are what overloads the switch threads | They were a quarter of them. The idle echoes are more than half |
 | Threads of a low priority delay safepoints | The collections themselves take the time |
 | A returning relay alone makes the majority stale | In simulated time, `FeedRepair` keeps it fresh at the local cluster's echo period |
-| The comparison of ports is cheap, since their results are shared instances | A record's `equals` took 4% of the thread. It does not test identity first |
+| The comparison of ports is cheap, since their results are shared instances | A record's `equals` took 4% of the thread |
 
 ## Options that were not built
 
