@@ -44,21 +44,22 @@ Its takeovers took over 10 s. No planner can repair that, since it chooses only 
 **The advice therefore changed, and the emulator with it. This changes the yardstick.** The third target is now spread over all controllers within 100 ms, and the shared address balances over all controllers, as the manual
 already said (bf9bc7cb). The emulator's limit on dials also restarted the backoff of its fallback, which a real switch does not do (f0408041). It is still slower than the documented setup, whose two shared connections are open before the cut.
 
-One run per column, with the same seed on a shared host. The second and third include other changes to the JVM, the view and admission, so **no row isolates this work**.
+One run per column, with the same seed on a shared host. The later ones include other changes to the JVM, the view and admission, so **no row isolates this work**.
 
-| | 0.4.0 | First version, old targets | Later version, new targets |
-|---|---|---|---|
-| Changes proposed after the start | 111,204 | 45,014 | 75,222 |
-| Switches drained from degraded controllers | Thousands | 0 | 0 |
-| Switches that reached only the minority | Not logged | 8,750 | 3,856 |
-| Their commands, s after the failure was detected | Not logged | 2.4 to 15 | 1.0 to 7.1; half by 3 |
-| Most switches of one owner in the partition | Not logged | 2,467 | 1,754 |
-| Failed at 8,000 requests/s: before the cut | 10% | 54% | 11% |
-| During it | 83% | 81% | 70% |
-| In the 16 s after healing | 84% | 78% | 31% |
+| | 0.4.0 | First version, old targets | Later version, new targets | Last version, new targets |
+|---|---|---|---|---|
+| Changes proposed after the start | 111,204 | 45,014 | 75,222 | 24,248 |
+| Switches drained from degraded controllers | Thousands | 0 | 0 | 0 |
+| Switches that reached only the minority | Not logged | 8,750 | 3,856 | 3,856 |
+| Their commands, s after the failure was detected | Not logged | 2.4 to 15 | 1.0 to 7.1; half by 3 | 1.6 to 7.1 |
+| Most switches of one owner in the partition | Not logged | 2,467 | 1,754 | 1,438 |
+| Failed at 8,000 requests/s: before the cut | 10% | 54% | 11% | 0% |
+| During it | 83% | 81% | 70% | 49% |
+| In the 16 s after healing | 84% | 78% | 31% | 36% |
 
-**The targets of 2% and none are missed.** The machine was saturated before the cut in all three runs. In the third, about 40,000 changes came from the failure detector: starved processes were silent for 700 ms, and answered
-again within about a second. The second run had about 400 of those.
+**The targets of 2% and none are missed.** The machine was saturated before the cut in the first three runs, and the fourth had an installed p50 of 0.9 s there. In the third, about 40,000 changes came from the failure detector: starved processes were silent for 700 ms, and answered
+again within about a second. The second run had about 400 of those, and the fourth none.
+In the fourth, the 3,856 switches were proposed 8,024 times for a connected owner. The likely cause is that the leader's state thread learns of an append so late that the command counts as lost.
 
 ## What failed, or was not built
 

@@ -8,7 +8,7 @@ In 40 s at 10,000 writes/s, 28,000 switches got a new owner, a takeover took up 
 At the reference size, a partition failed as many requests without the late-feed signal (the fifth table). That was not tried at the national size.
 
 **Partly fixed.** Logs at the reference size confirmed the loop, and showed that the leader was degraded for the load of its role. [paced-owner-changes.md](../paced-owner-changes.md) has the rules, tests, figures and costs.
-Two runs at that size then drained no degraded controller.
+Three runs at that size then drained no degraded controller.
 
 **Other places.** Rebalancing, the timeout of an unready follower, oscillating verdicts and repeated proposals had the same mistake, and are fixed. Interim owners are needed, and stay.
 
