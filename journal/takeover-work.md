@@ -5,7 +5,7 @@ All figures are from single runs of 48 controllers on one saturated 32-core mach
 
 ## Where the time went
 
-Release 0.4.0 completed 700 writes/s in the partition, and 81% of the requests failed. On that machine 10% failed even before the cut.
+Release 0.4.0 completed 700 writes/s in the partition, and 83% of the requests failed. On that machine 10% failed even before the cut.
 The `Takeover` lines give the time of each step for the slowest switch of a batch. `WriteDispatcher` now logs the phases of the started and the failed writes, once a second while many fail.
 
 | Step | Thread | 0.4.0, s | After the changes of the first table below, s |
@@ -42,12 +42,27 @@ Profiles of three controllers in that partition:
 | An overdue committed write leaves the window if its path has a failed owner, or a switch that changed its owner in the last 4.8 s. Each takeover exempts at most one window of writes | Up to 1,750 writes at a time in the first seconds of the partition, when 2,400 held slots |
 | An owner ignores a standby's report of another generation for 0.5 s after its fencing. Such reports also wait in the comparison queue, and new connections are compared at 24 a second | 30 requests per race, and at most 720 requests/s per owner after a heal, by counting. Not timed |
 
-These did not lower the failed share: it was 81% again, in a run whose host withheld more CPU time. The profile then led to two more:
+These did not lower the failed share: it was 81%, in a run that already failed 54% before the cut. The profile then led to two more:
 
 | Change | Gain by itself |
 |---|---|
 | An unreachable link makes the scanner visit only the unconfirmed records, since it moves no other | In a test with 1,000 records, under 1,000 link lookups instead of 18,018 |
 | A status call keeps the marks of unreachable switches in bulk | It was 6% of a state thread. Not timed again |
+
+The next run showed a mistake in the exemption. A write that left the window counted as no completion, so the window fell to about 30 slots per controller, and the cluster to 700 writes/s, although reads took only 0.6 s.
+The commit of such a write now counts. In a test with commits of 0.6 s, none of 1,000 writes is left in the queue, instead of 457.
+
+| Run, with all other changes of its time | Failed before the cut | In the partition | In the 16 s after it |
+|---|---:|---:|---:|
+| 0.4.0 | 10% | 83% | 84% |
+| The first table | 54% | 81% | 78% |
+| The second table | 11% | 70% | 31% |
+| Commits count | None | 49% | 36% |
+
+The runs differ in the CPU time that the host withheld, and in [owner changes](paced-owner-changes.md), elections, the [view](view-under-load.md) and priorities. No gain in this table belongs to one change.
+
+**What stands in the way.** The required 21% and 4% are missed. In the last run the load alone filled the machine, at an installed p50 of 0.9 s. The last of the takeovers ended 10 s after the cut, each after about 3.5 s, of which the two reads took 2.3 s.
+Meanwhile 570 to 5,400 of the 7,200 writes/s completed, and the queues shed the rest. After the heal the leadership changed three times in 4 s, and almost nothing committed for 5 s.
 
 **Costs.** A saturated switch thread with a backlog of rule tasks probes up to three times less often. For 4.8 s after a takeover, more writes can be in flight than the window allows.
 A clone with another generation is found up to 1 s later after a fencing. One with the same generation, among 1,000 new connections of an owner's switches, is found after up to 42 s.
