@@ -62,7 +62,7 @@ The commit of such a write now counts. In a test with commits of 0.6 s, none of 
 The runs differ in the CPU time that the host withheld, and in [owner changes](paced-owner-changes.md), elections, the [view](view-under-load.md) and priorities. No gain in this table belongs to one change.
 
 **What stands in the way.** The required 21% and 4% are missed. In the last run the load alone filled the machine, at an installed p50 of 0.9 s. The last of the takeovers ended 10 s after the cut, each after about 3.5 s, of which the two reads took 2.3 s.
-Meanwhile 570 to 5,400 of the 7,200 writes/s completed, and the queues shed the rest. After the heal the leadership changed three times in 4 s, and almost nothing committed for 5 s.
+Meanwhile 570 to 5,400 of the 7,200 writes/s completed, and the queues shed the rest. The heal was followed by three elections in 4 s, and by 6 s with at most 1,500 writes/s.
 
 **Costs.** A saturated switch thread with a backlog of rule tasks probes up to three times less often. For 4.8 s after a takeover, more writes can be in flight than the window allows.
 A clone with another generation is found up to 1 s later after a fencing. One with the same generation, among 1,000 new connections of an owner's switches, is found after up to 42 s.
