@@ -173,8 +173,8 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     events.runFor(20);
     restartProber();
     events.runFor(1000);
-    assertEquals(100, countLinks(State.VERIFIED), 5);
-    assertEquals(100, countResults(ProbeResult.FULLY_VERIFIED), 5);
+    assertEquals(100, (double) countLinks(State.VERIFIED), 5);
+    assertEquals(100, (double) countResults(ProbeResult.FULLY_VERIFIED), 5);
 
     isFeedLate = false;
     events.runFor(1000);
@@ -190,7 +190,8 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     events.runFor(1000);
 
     assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
-    assertEquals(100, sentFrames.stream().filter(frame -> frame.mtuBytes() > 1526).count(), 5);
+    assertEquals(
+        100, (double) sentFrames.stream().filter(frame -> frame.mtuBytes() > 1526).count(), 5);
   }
 
   /** WRONG-801. */
