@@ -4,7 +4,7 @@
 
 **How it showed.** Three of four reservations of priority 0 stayed `DOWN`, beside 8,000 of priority 7. With enough bandwidth and slow switches, priority 0 waited 11 to 21 s instead of 0.1 s.
 
-**Cause.** `Restorer` queued every retry, move and eviction with one priority, and `PriorityBarrier` covered only broken paths. The limit of 1,024 victims, which went with OUTAGE-721, kept preemption from correcting the order.
+**Cause.** `Restorer` queued every retry, move and eviction with one priority, and `PriorityBarrier` covered only broken paths. The limit of 1,024 victims, [since removed](../mass-preemption.md), kept preemption from correcting the order.
 
 **Fix.** All queues are ordered by priority ([the scheduler](../restoration-scheduler.md)). When a search finds a path for a `DOWN` record after a change of the topology, the controller first waits for the `DOWN` records of higher priorities in all shares.
 A failed search leaves no trace in the log, so a priority without a decision for 300 ms, or twice the commit latency, is skipped. Preemption remains the guarantee.

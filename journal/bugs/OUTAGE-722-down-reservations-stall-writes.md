@@ -9,6 +9,8 @@
 **Fix.** A failed search waits in `FailedSearches` for a change of the topology or of its record, or for bandwidth on a link that blocked it. An unknown obstacle, such as a full table, keeps the period of 300 ms, and every other wait ends after 10 s.
 The leader can refuse for reasons that no origin sees, so `ProposalBackoff` repeats an equal change after 0.3 s, and then at doubling intervals up to 4.8 s. Only one other controller adopts such records.
 
+The leader's selection of victims also [became cheap](../mass-preemption.md), and has no limit. In the reproduction the victims are now preempted, and unrelated writes take 0.03 s.
+
 **Tests.** `RestorationSchedulingTest.failedSearchWaitsForBandwidthOnItsBlockingLink` and `refusedPreemptionBacksOffAlthoughLinksChangeAndThenSucceeds`.
 
 **Cost.** A preemption whose victims become able to confirm starts up to 4.8 s later. Any link change counts as relevant, so a storm still repeats the local searches, within the fifth of a thread that background work gets.
