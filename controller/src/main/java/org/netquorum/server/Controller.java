@@ -46,26 +46,23 @@ public final class Controller {
   /**
    * Returns once all three listeners are bound; the controller then catches up in the background.
    */
-  public static ControllerAssembly start(Path configFile, ConnectionInterceptor interceptor)
-      throws IOException {
-    return start(configFile, VersionRange.SUPPORTED, interceptor);
+  public static void start(Path configFile, ConnectionInterceptor interceptor) throws IOException {
+    start(configFile, VersionRange.SUPPORTED, interceptor);
   }
 
   /** Starts the controller with another release's {@code supportedVersions}, to test upgrades. */
-  public static ControllerAssembly start(
+  public static void start(
       Path configFile, VersionRange supportedVersions, ConnectionInterceptor interceptor)
       throws IOException {
     ControllerConfig config = ConfigFile.read(configFile);
     config.requireNotRevoked();
     SocketTransport.requireEpoll();
     ProcessEnvironment environment = new ProcessEnvironment(config, supportedVersions, interceptor);
-    ControllerAssembly assembly = startAssembly(config, environment);
-    bindListeners(config, environment, assembly);
+    bindListeners(config, environment, startAssembly(config, environment));
     scheduleReload(
         environment,
         "controllers",
         () -> environment.addRevokedIds(RevocationFile.readIds(configFile, config.clusterId())));
-    return assembly;
   }
 
   private static void scheduleReload(

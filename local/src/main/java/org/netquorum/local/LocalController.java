@@ -2,7 +2,6 @@ package org.netquorum.local;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.locks.LockSupport;
 import org.netquorum.config.ConfigFile;
 import org.netquorum.config.ControllerConfig;
 import org.netquorum.emulator.ClusterFile;
@@ -17,8 +16,6 @@ import org.slf4j.LoggerFactory;
  * priorities, which the {@code controller} command therefore does not contain.
  */
 public final class LocalController {
-  private static final long PRIORITY_PERIOD_NANOS = 250_000_000;
-
   private LocalController() {}
 
   /** The arguments are the cluster directory and a controller id. */
@@ -27,15 +24,8 @@ public final class LocalController {
       Path directory = Path.of(arguments[0]);
       Path configFile = getConfigFile(directory, arguments[1]);
       ThreadPriorities.lowerOptimizingCompiler();
-      ControllerAffinity affinity = new ControllerAffinity();
-      var log =
-          Controller.start(configFile, createInterceptor(directory, ConfigFile.read(configFile)))
-              .getLog();
-      while (true) {
-        LockSupport.parkNanos(PRIORITY_PERIOD_NANOS);
-        ThreadPriorities.lowerNewThreads();
-        affinity.updateRole(log.getLeaderId() == log.getLocalId());
-      }
+      Controller.start(configFile, createInterceptor(directory, ConfigFile.read(configFile)));
+      ThreadPriorities.maintainPriorities();
     } catch (IOException | RuntimeException failure) {
       LoggerFactory.getLogger(LocalController.class).error("cannot start the controller", failure);
       System.exit(1);

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lowers the priority of a local controller's threads, except the switch thread and the fast
@@ -16,6 +17,8 @@ final class ThreadPriorities {
   static final int LOW_PRIORITY = Thread.NORM_PRIORITY - 1;
 
   static final int COMPILER_NICE_VALUE = 12;
+
+  private static final long SCAN_PERIOD_NANOS = 1_000_000_000;
 
   private ThreadPriorities() {}
 
@@ -40,15 +43,18 @@ final class ThreadPriorities {
     }
   }
 
-  /** Call it periodically, since pools create their threads on demand. */
+  /** Never returns, since pools create their threads on demand. */
   @SuppressWarnings("ThreadPriorityCheck") // No result depends on the priority, only latency.
-  static void lowerNewThreads() {
-    Thread[] threads = new Thread[Thread.activeCount()];
-    int threadCount = Thread.enumerate(threads);
-    for (int index = 0; index < threadCount; index++) {
-      Thread thread = threads[index];
-      if (thread.getPriority() != LOW_PRIORITY && !thread.getName().startsWith("switch")) {
-        thread.setPriority(LOW_PRIORITY);
+  static void maintainPriorities() {
+    while (true) {
+      LockSupport.parkNanos(SCAN_PERIOD_NANOS);
+      Thread[] threads = new Thread[Thread.activeCount()];
+      int threadCount = Thread.enumerate(threads);
+      for (int index = 0; index < threadCount; index++) {
+        Thread thread = threads[index];
+        if (thread.getPriority() != LOW_PRIORITY && !thread.getName().startsWith("switch")) {
+          thread.setPriority(LOW_PRIORITY);
+        }
       }
     }
   }
