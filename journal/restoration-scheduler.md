@@ -60,8 +60,9 @@ A third run, with all these changes and without those pauses. It is a single run
 | Paths still on flapping links after 30 s | Not reported | 42% of a sample | | None |
 
 **Both required figures are missed, and the moves off flapping links did not finish within the storm.** Of 58,000 moves, under 2% were duplicates.
+A fourth run, with the same scheduler, was worse: restored p99 16.5 s, installed p99 8.5 s, 17% of the writes failed, and 57% of the sample stayed on flapping links.
 
-The log decided about 2,100 moves a second, both while 10,000 were undecided, at a commit latency of up to 5 s, and while only the background window was open, at 350 ms.
+In the third run, the log decided about 2,100 moves a second, both while 10,000 were undecided, at a commit latency of up to 5 s, and while only the background window was open, at 350 ms.
 The leader's admission thread ran for a tenth of that time, and waited for a processor for most of the rest. So the likely limit is that thread's share of a saturated machine, and no order can move 85,000 paths in 30 s at that rate.
 In this run the growing minimum of the urgent window gained no throughput, and raised the latency. It helps only if the latency has another cause, as in the first run. A limit of two bases is the next experiment.
 
