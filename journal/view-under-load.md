@@ -27,7 +27,7 @@ Its verification is a read of the log, so no reply without `partial` is possible
 |---|---|---|
 | [Probes have a window and yield to a late feed](bugs/OUTAGE-800-jumbo-probes-prevent-start.md) | The cluster starts. A takeover sends no probe at once, and 60 bytes per port later | See there |
 | A replica parses a delta once, compares ports as bytes, overlaps its cache misses in two passes, and stores a link's end without reading it | 880 ns per report before and 590 after, in a loop over 24 tables of the full size. The bytes and the single parse gave 720 | One short-lived object per report |
-| The owner updates only the port that changed, not all 64 | Together with the row above, the view's part of the storm fell from 2.5 to 1.1 cores. That run was starved, so its deltas were larger and cheaper | |
+| The owner updates only the port that changed, not all 64 | Together with the row above, the view's part of the storm fell from 2.5 to 1.6 cores, in one run each | |
 | Within a region, the flaps of damped ports wait for the next heartbeat | In `EventStormTest`, they add no message to a region's idle rate. By counting, that is up to 5,000 of the storm's 17,000 messages a second | Such a flap is visible up to 16 ms later. With the next row, the p99 went from 56 to 60 ms |
 | A flush does not advance the watermark | Up to two of three scans of the owned switches in a storm; each third was 1.5% of the thread | The age's p99 in a simulated storm rose from 264 to 278 ms |
 | Only a read that meets an unreachable switch shortens the period of the epochs' verification | By counting, 10,000 fewer consensus messages a second while all 48 controllers serve reads | The first such read can wait for one read of the log |
@@ -55,5 +55,5 @@ Its verification is a read of the log, so no reply without `partial` is possible
 
 ## What stands in the way
 
-Reads are still refused in the storm on one machine: 11% and 49% of them in two runs, before their clients' retries. The echoes alone take a third of the machine, and the pauses exceed the margin.
+Reads are still refused in the storm on one machine: 11%, 49% and, in the third run, 3% of them, before their clients' retries. The echoes alone take a third of the machine, and the pauses exceed the margin.
 A controller with a machine of its own sends echoes every 120 ms, which more than doubles the margin.

@@ -19,7 +19,7 @@ A late switch thus got more probes, became unreachable or lost its connection, a
 | A new owner that inherits `VERIFIED`, from a report of the last 5 s, sends one short probe after 1 to 9 s. If the MTU was the largest, only its next round measures | A takeover sends no probe at once. An older result is still checked at once, since nobody may have seen a cable move |
 | The period is 50 s, instead of 40 to 60 s | With those 9 s, a link is still probed within a minute |
 
-**Result.** With 48 controllers, 30 and 34 s passed in two runs from the first reconciled switch until 95% of the links were fresh and probed; 0.4.0 took 23 s. The parts were not timed separately.
+**Result.** With 48 controllers, 30, 34 and 32 s passed in three runs from the first reconciled switch until 95% of the links were fresh and probed; 0.4.0 took 23 s. The parts were not timed separately.
 
 **Tests.** `SwitchProberTest`: `switchThatDoesNotReadGetsOneWindowOfProbes`, `lostProbesFreeTheWindowOnceTheSwitchAnswers`, the two of a late feed, and the two of a new owner.
 

@@ -147,7 +147,10 @@ class EventStormTest {
 
     startCount = network.messageCount;
     network.runMillis(1000);
-    assertEquals(idleMessageCount, network.messageCount - startCount, 0.02 * idleMessageCount);
+    assertEquals(
+        (double) idleMessageCount,
+        (double) (network.messageCount - startCount),
+        0.02 * idleMessageCount);
     cluster.toggleLink(0);
     network.runMillis(3);
     assertTrue(isVisibleEverywhere(cluster, 0));

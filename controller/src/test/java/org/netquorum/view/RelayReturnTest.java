@@ -52,7 +52,8 @@ class RelayReturnTest {
         }
       }
     }
-    assertEquals(idleMessageCount, countMessages(network), idleMessageCount / 20.0);
+    assertEquals(
+        (double) idleMessageCount, (double) countMessages(network), idleMessageCount / 20.0);
   }
 
   /** Two regions, and the two preferred relays of a third. */
