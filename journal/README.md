@@ -33,6 +33,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [rolling-upgrades](rolling-upgrades.md): a replicated cluster version names the formats that controllers may write.
 - [history-breaks](history-breaks.md): a restore, `accept-disks` and a return to old directories advance all identifiers in one function.
 - [lifecycle](lifecycle.md): which numbers a restored cluster may reuse, and how the membership changes.
+- [lost-traffic](lost-traffic.md): after a restore, admission withholds the bandwidth that an unconnected switch may still use.
 
 ## Quorum policy
 
@@ -92,6 +93,9 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [drains-and-reoptimization](drains-and-reoptimization.md): a drain is an attribute of the inventory, and paths return after a repair.
 - [refused-removals](refused-removals.md): a removal books its own detours, or is refused.
 - [failure-simulation](failure-simulation.md): a simulation runs the real restoration on a copy of the state.
+- [restoration-scheduler](restoration-scheduler.md): one order for all moves, with windows that follow the commit latency.
+- [mass-preemption](mass-preemption.md): victims come from an index, and leave in steps.
+- [deferred-confirmations](deferred-confirmations.md): confirmations wait for the end of a mass restoration, without a measured gain.
 
 ## Switches
 
@@ -130,6 +134,9 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [wide-reads](wide-reads.md): a large reply gets its age after it is encoded.
 - [topology-long-poll](topology-long-poll.md): a long poll leaves no buffer in which states can age.
 - [network-status](network-status.md): every controller finds the network's faults in its own view.
+- [paced-owner-changes](paced-owner-changes.md): optional moves are paced, and wait for busy targets.
+- [takeover-work](takeover-work.md): what a mass takeover waits for.
+- [view-under-load](view-under-load.md): why the view turns stale when CPU is short.
 
 ## Interfaces and security
 
@@ -164,6 +171,9 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [national-failure](national-failure.md): two costs that grew with the size of a failure.
 - [national-recovery](national-recovery.md): earlier snapshots shorten the catch-up with a million reservations.
 - [national-watches](national-watches.md): changes are sent during the transfer of the full state.
+- [overloaded-leader](overloaded-leader.md): where the time goes in the storm and the partition of 48 controllers on one machine.
+- [write-cost](write-cost.md): what a write costs after the fixes of 0.4.1.
+- [compiler-priorities](compiler-priorities.md): a starved fast compiler kept local controllers in the interpreter.
 
 ## Measurements
 
@@ -179,6 +189,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [cost-of-the-last-fixes](cost-of-the-last-fixes.md): the fixes of 0.3.0 added 426 ms to an installation.
 - [write-path-on-one-machine](write-path-on-one-machine.md): a comparison with 0.1.0 that the host's contention spoiled.
 - [standard-run-after-restructuring](standard-run-after-restructuring.md): what owned tables and probes cost, and what the evidence of revalidation gained.
+- [figures-after-overload-fixes](figures-after-overload-fixes.md): the standard run and the 48-controller run, alternately with earlier releases.
 
 ## Testing and code structure
 
