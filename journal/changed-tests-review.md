@@ -388,3 +388,25 @@ A model engineer who wrote none of these changes read them, and wrote the replac
 | `ConsoleTest`, the tenant | As strict. The call of a deleted script function is gone, but the page must still show nothing as healthy, now also after the path has loaded | |
 | `MovePlanTest` | Stricter: the same rule is refused with a more exact reason, and unknown actions have cases of their own | |
 | `PreemptionTest` | Justified by WRONG-672: the reason changed, and the victim returns 1.5 s later, since its hold outlasts the call. The assertions on the state are the same | |
+
+## Review of 3b428884 to 50de52a9
+
+An independent model tester read these changes, and ran the five tests that it changed. Nobody else has checked those. The tests on Open vSwitch and the benchmark scripts were only read.
+
+| Test | Verdict |
+|---|---|
+| `InstallationTest` | Weaker: the convergence check before the release was gone. Restored |
+| `FirstMeterIdTest` | Weaker: any ids from 50 to 101 passed, so a first id of 60 did too. It has exact sets again, and does not wait in the last step |
+| `BenchClusterTest`, the switchovers | Weaker without an edit: unrestored paths now have samples, so the sample counts passed without a restoration. It now asserts `restored_count` |
+| `HistoryBreakTest` | A gap: `LostTrafficTest` took over WRONG-750 with host images only. The case with a backup is back, and asserts the refusal. The other changes are stricter, or follow MINOR-759 |
+| The replacement of OUTAGE-441's script | Weaker: it checked the owners, but sent no reserve. Reserves must now succeed with a p99 below 600 ms. Before the switches have moved, it is 8,855 ms |
+| Those of OUTAGE-720, 721 and 723 | They assert the symptoms, at a smaller size and in simulated time |
+| Those of OUTAGE-722 | **Still weaker:** they assert both causes, the repeated searches and proposals. No test asserts the latency of unrelated writes, since the scripted admission takes no time |
+| `ControllerSelectorTest` | As strict, for a deliberately changed test bed: third targets spread over all near regions. Failover benchmarks before and after bf9bc7cb differ in that too |
+| `LinkProbeTest`, `ReturnBeforeFinalizationTest` | Stricter: the former expected failures are assertions, and the remaining defects have new ones |
+| `EventHistoryTest`, `TopologyChangeBufferTest`, `DatapathContract`, `IdentifierReuseTest`, `failure-scenario` | Stricter |
+| `AssignmentPlannerTest`, `SwitchProberTest`, `CallerProbeTest`, `ThreeRouteFixture`, the other fixtures, `standard-run` | As strict: new interfaces and extracted helpers, with the same defaults |
+| `TracePacerTest` | Deleted with its class; `RestorationTrackerTest` covers the new measurement |
+| New in `PeerNetworkTest`: the dials of a dead peer | It uses real time and random backoffs, and counted 18 and 20 dials against its limit of 24. By calculation, exceeding that takes 34 s instead of about 15. It does not show that the other threads follow at once, since its wait of 60 s outlasts their backoff |
+| New in `TopologyWatchTest`: WRONG-39 | It asserts on a message that was already sent, so no fix could make it pass. It only illustrates the issue |
+| New: `PartitionCpuShortageTest` | Repeatable: 319 failed reserves in both runs, where it needs 17 |

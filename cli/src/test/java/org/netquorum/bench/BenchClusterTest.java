@@ -319,6 +319,8 @@ class BenchClusterTest {
     assertEquals(1, report.at("/restore_ms/count").asInt());
     assertEquals(2, report.at("/switchover_ms/count").asInt());
     assertEquals(2, report.at("/switchover/affected_count").asInt());
+    assertEquals(3, report.at("/restoration/restored_count").asInt());
+    assertEquals(2, report.at("/switchover/restored_count").asInt());
     runCommand("trace", "two-way", "--standby", "--directory", getClusterDirectory());
   }
 

@@ -50,12 +50,12 @@ class FirstMeterIdTest {
       cluster.runCommand("backup", backupFile).assertSuccess();
       cluster.restoreControllers(backupFile, "--first-meter-id=50");
       cluster.client.reserve(TestCluster.createRequest("fourth").build());
-      waitUntilMetersAreInRange(/* meterCount= */ 4, 50, 101);
+      // The meters below the first id are replaced in the background.
+      Polling.waitUntil(this::listMeters, Set.of(50, 51, 52, 101)::equals);
 
       cluster.runCommand("backup", backupFile).assertSuccess();
       cluster.restoreControllers(backupFile);
-      cluster.client.reserve(TestCluster.createRequest("fifth").build());
-      waitUntilMetersAreInRange(/* meterCount= */ 5, 50, 101);
+      assertEquals(Set.of(50, 51, 52, 53, 101), reserveAndListMeters(cluster, "fifth"));
     }
   }
 
@@ -76,14 +76,6 @@ class FirstMeterIdTest {
   private Set<Integer> reserveAndListMeters(TestCluster cluster, String id) throws IOException {
     cluster.client.reserve(TestCluster.createRequest(id).build());
     return listMeters();
-  }
-
-  /** The meters below the first id are replaced in the background, in any order. */
-  private void waitUntilMetersAreInRange(int meterCount, int firstId, int lastId) throws Exception {
-    Polling.waitUntil(
-        this::listMeters,
-        ids ->
-            ids.size() == meterCount && ids.stream().allMatch(id -> id >= firstId && id <= lastId));
   }
 
   private Set<Integer> listMeters() throws IOException {

@@ -226,6 +226,25 @@ class HistoryBreakTest extends ThreeRouteFixture {
     assertEquals(List.of(), losses);
   }
 
+  /** WRONG-750. */
+  @Test
+  void restoreWithholdsBandwidthOnWhichAnUnconnectedSourceStillSends() throws IOException {
+    Reservation grown = reserve(createRequest("grown", 10, 2000));
+    saveState();
+    call(
+        ReservationServiceGrpc.getResizeMethod(),
+        ResizeRequest.newBuilder().setId("grown").setBandwidthMbps(900).build());
+    getSwitch("a").setControllers(List.of());
+    returnToSavedState(BreakKind.RESTORE);
+
+    assertCallRefused(
+        Reason.OVERLOADED,
+        "each switch has connected",
+        ReservationServiceGrpc.getReserveMethod(),
+        createRequest("added", 900, 1000).toBuilder().setSource("x").build());
+    assertTrue(isDelivered(grown));
+  }
+
   @Test
   void restoreCutsAMovedPathUntilItsSourceConnects() throws IOException {
     Reservation moved = reserve(createRequest("moved", 10, 100_000));

@@ -139,6 +139,12 @@ class SlowHostTest {
     deployment.getEvents().runFor(20_000);
     assertEquals(epochs, listEpochs());
     assertEquals(0, countOwnedSwitches(distantId));
+    load.runLoad(1_000, RATE_PER_SECOND);
+    List<OpenLoopLoad.Result> results = load.awaitResults(_ -> true);
+    assertEquals(List.of(), OpenLoopLoad.selectFailures(results));
+    // The load repeats a STALE_VIEW, so only the latency shows a brief one.
+    long p99Millis = OpenLoopLoad.computeP99Millis(results);
+    assertTrue(p99Millis < 600, p99Millis + " ms");
 
     deployment.getNetwork().setSwitchDelayMillis(distantId, 0);
     deployment.getEvents().runFor(12_000);

@@ -321,6 +321,7 @@ class InstallationTest {
     fixture.assignOwner(0, 2);
     fixture.events.runFor(2000);
     assertEquals(Map.of(fixture.firstMeterId, 100_000L), source.meterRates);
+    awaitConvergence();
     fixture.deactivate(slot, Phase.RELEASED);
     awaitConvergence();
     assertEquals(Map.of(), source.meterRates);
