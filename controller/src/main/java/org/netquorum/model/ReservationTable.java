@@ -98,6 +98,11 @@ public interface ReservationTable extends IsolationState {
     return true;
   }
 
+  /** Returns a number above the revisions from before the last break in the history. Any thread. */
+  default long getRecoverySequence() {
+    return 0;
+  }
+
   /** Returns the highest used slot plus 1. */
   int getSlotLimit();
 

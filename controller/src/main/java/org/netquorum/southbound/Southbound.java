@@ -109,6 +109,7 @@ public final class Southbound {
             reservations::getInventory,
             owners::getFirstMeterId,
             owners::getLowestMeterId,
+            reservations::getRecoverySequence,
             meterBurst,
             new HopConfirmationTracker(switchScheduler, hopExchange, owners),
             hopExchange,

@@ -80,6 +80,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public long getRecoverySequence() {
+    return state.getRecoverySequence();
+  }
+
+  @Override
   public boolean hasSpareBandwidth(int directedLink) {
     LinkBookings bookings = getBookings();
     return 8 * bookings.getFreeMbps(directedLink)

@@ -422,6 +422,7 @@ final class IngressEntry extends RuleEntry {
             ? null
             : awaitHops(record, record.legs().getLast()),
         isReturnDelayed(record),
+        context.recoverySequence().getAsLong(),
         context.switchovers().getLinkStates(),
         collectOverlaps());
   }

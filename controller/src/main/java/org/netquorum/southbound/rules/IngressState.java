@@ -35,6 +35,7 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
  * @param spareRateKbps that of {@code spareMeterId}, or {@code ABSENT}
  * @param hops of the current primary path of the unreleased record
  * @param isReturnDelayed see {@link ReturnGuard}
+ * @param recoverySequence paths with a lower revision are from before a break in the history
  * @param standbyHops of its current standby path, or null if it has none
  */
 record IngressState(
@@ -50,6 +51,7 @@ record IngressState(
     HopStatus hops,
     @Nullable HopStatus standbyHops,
     boolean isReturnDelayed,
+    long recoverySequence,
     LinkStateTable linkStates,
     Overlaps overlaps) {
   private static final long MAX_RATE_KBPS = 0xffffffffL;
@@ -93,7 +95,7 @@ record IngressState(
         if (new PathPair(
                 primary,
                 isPrimaryReady,
-                hops == HopStatus.OVERDUE,
+                hops == HopStatus.OVERDUE && primary.revision() < recoverySequence,
                 standby,
                 isStandbyReady,
                 isReturnDelayed)

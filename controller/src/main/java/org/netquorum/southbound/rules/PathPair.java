@@ -9,7 +9,8 @@ import org.netquorum.model.PathVersion;
  * they are not current, so the choice between them is local and needs no log entry.
  *
  * @param isPrimaryReady whether the ingress rule may start to lead to {@code primary}
- * @param isPrimaryOverdue whether a hop of {@code primary} fails to confirm its rule
+ * @param isPrimaryOverdue whether {@code primary} is from before a break in the history, and one of
+ *     its hops fails to confirm its rule
  * @param isReturnDelayed see {@link ReturnGuard}
  */
 record PathPair(

@@ -3,6 +3,7 @@ package org.netquorum.southbound.rules;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.GateListener;
@@ -29,6 +30,7 @@ public record RuleContext(
     Supplier<Inventory> inventory,
     IntSupplier firstMeterId,
     IntSupplier lowestMeterId,
+    LongSupplier recoverySequence,
     MeterBurst meterBurst,
     HopConfirmationTracker hopConfirmations,
     HopExchange hopExchange,
