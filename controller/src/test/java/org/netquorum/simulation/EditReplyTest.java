@@ -19,6 +19,7 @@ import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
+import org.netquorum.server.ControllerAssembly;
 
 /** The reply to an edit is about that edit. */
 class EditReplyTest extends ThreeRouteFixture {
@@ -78,6 +79,37 @@ class EditReplyTest extends ThreeRouteFixture {
     assertEquals(
         List.of(committed.getRevision(), committed.getExclude(), committed.getPathList()),
         List.of(reply.getRevision(), reply.getExclude(), reply.getPathList()));
+  }
+
+  /** WRONG-821. */
+  @Test
+  void rerouteAtALaggingControllerUsesTheLoadThatPrecededIt() {
+    startCluster();
+    reserve(createRequest("r", 10, 10_000));
+    int leaderId = deployment.findLeader().orElseThrow().getId();
+    int followerId = leaderId % MEMBER_IDS.size() + 1;
+    int otherId = followerId % MEMBER_IDS.size() + 1;
+    deployment.setDropFilter((_, receiverId, topic, _) ->
+        receiverId == followerId && topic == ControllerAssembly.CONSENSUS_TOPIC);
+    Topology.Builder fasterZ = Topology.newBuilder();
+    for (int link : List.of(FIRST_LINK_OF_Z, FIRST_LINK_OF_Z + 1)) {
+      fasterZ.addLinks(
+          createTopology(/* delayOfYMicros= */ 2000).getLinks(link).toBuilder().setDelayUs(1));
+    }
+    deployment
+        .startCall(otherId, InventoryServiceGrpc.getLoadTopologyMethod(), fasterZ.build())
+        .awaitResponse();
+    var reroute =
+        deployment.startCall(
+            followerId,
+            ReservationServiceGrpc.getRerouteMethod(),
+            RerouteRequest.newBuilder().setId("r").build());
+    deployment.getEvents().runFor(20);
+    deployment.setDropFilter(null);
+
+    assertEquals(
+        List.of("a", "z", "b"),
+        reroute.awaitResponse().getPathList().stream().map(Hop::getSwitch).toList());
   }
 
   private static ResizeRequest.Builder createEdit(String excludedSwitch) {

@@ -241,9 +241,9 @@ final class Write implements ProposalTracker.Proposer {
       failWrite(ReservationLog.createOverloadError());
       return;
     }
-    // A name may be refused only in an inventory that is as new as the request.
+    // A name may be refused, or a path called the best, only in a state as new as the request.
     if ((request.endpoints() == null
-            ? request.edit().exclusions() != null
+            ? request.edit().exclusions() != null || request.edit().reroutes()
             : firstJob.search == null)
         && !request.isCancelled().getAsBoolean()) {
       readInventory();
