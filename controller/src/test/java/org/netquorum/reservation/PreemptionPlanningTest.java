@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.FailureImpact;
@@ -106,6 +107,36 @@ class PreemptionPlanningTest {
     reservePath("priority6", "cb", 100, 6, 20);
     cluster.await(submitEdit("service", 100, new DemandEdit(null, 1, null, null, null, false)));
     assertEquals(List.of("priority6"), listDownIds());
+  }
+
+  /** OUTAGE-840. Without "bronze", the link of "blocker" is the only full one. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void downReservationPreemptsOnceItsBlockerIsReleasedOrDemoted(
+      boolean hasBronze, boolean isDemotion) {
+    startCluster(TRIANGLE);
+    reservePath("blocker", "cb", 100, 0, 20);
+    if (hasBronze) {
+      reservePath("bronze", "ac", 100, 7, 20);
+    }
+    reservePath("gold", "ab", 100, 0, 1000);
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(2000);
+    long searchCount = cluster.sumCounter(ReservationCounters.Counter.RESTORE_NO_PATH);
+    long sequence = cluster.getState().getLastSequence();
+    cluster.advanceMillis(3000);
+    assertEquals(Phase.DOWN, getRecord("gold").phase());
+    assertEquals(sequence, cluster.getState().getLastSequence());
+    // At most two controllers search, each every 300 ms.
+    long retryCount = cluster.sumCounter(ReservationCounters.Counter.RESTORE_NO_PATH) - searchCount;
+    assertTrue(retryCount <= (hasBronze ? 20 : 0), () -> retryCount + " searches");
+
+    cluster.await(
+        isDemotion
+            ? submitEdit("blocker", 100, new DemandEdit(null, 7, null, null, null, false))
+            : cluster.release("blocker"));
+    cluster.advanceMillis(600);
+    assertEquals(Phase.ACTIVE, getRecord("gold").phase());
   }
 
   @Test

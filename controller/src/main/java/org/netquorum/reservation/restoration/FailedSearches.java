@@ -15,8 +15,9 @@ import org.netquorum.reservation.state.PathRequirement;
 
 /**
  * The slots of one {@link FairSlotQueue} whose search has failed. Each waits for a change of the
- * topology, for bandwidth on a link that blocked it, or for its timeout. Slots of one priority
- * return together, and then leave lower priorities as much time as their searches took.
+ * topology, for free or preemptible bandwidth on a link that blocked it, or for its timeout. Slots
+ * of one priority return together, and then leave lower priorities as much time as their searches
+ * took.
  */
 final class FailedSearches {
   /** The least time between two searches for the standby path of one record. */
@@ -35,12 +36,21 @@ final class FailedSearches {
     /** The free bandwidth above which a link may end the wait. */
     final Int2LongOpenHashMap thresholdMbpsByLink = new Int2LongOpenHashMap();
 
+    /** Likewise for the bandwidth that is free or that lower priorities reserve. */
+    final Int2LongOpenHashMap attainableMbpsByLink = new Int2LongOpenHashMap();
+
     /** The lowest topology version that one of the searches has seen. */
     long topologyVersion;
 
     long deadlineNanos;
 
-    boolean isDue(long nowNanos, long currentVersion, LinkBookings bookings) {
+    void watchLink(int link, int priority, LinkBookings bookings) {
+      thresholdMbpsByLink.mergeLong(link, bookings.getFreeMbps(link), Math::min);
+      attainableMbpsByLink.mergeLong(
+          link, bookings.getAttainableMbps(link, /* winner= */ null, priority + 1), Math::min);
+    }
+
+    boolean isDue(long nowNanos, long currentVersion, int priority, LinkBookings bookings) {
       if (slots.isEmpty()) {
         return false;
       }
@@ -48,8 +58,11 @@ final class FailedSearches {
         return true;
       }
       for (Int2LongMap.Entry entry : thresholdMbpsByLink.int2LongEntrySet()) {
-        if (entry.getIntKey() >= bookings.getInventory().getDirectedLinkCount()
-            || bookings.getFreeMbps(entry.getIntKey()) > entry.getLongValue()) {
+        int link = entry.getIntKey();
+        if (link >= bookings.getInventory().getDirectedLinkCount()
+            || bookings.getFreeMbps(link) > entry.getLongValue()
+            || bookings.getAttainableMbps(link, /* winner= */ null, priority + 1)
+                > attainableMbpsByLink.get(link)) {
           return true;
         }
       }
@@ -107,11 +120,13 @@ final class FailedSearches {
     long timeoutNanos =
         Math.min(maxTimeoutNanos, isObstacleKnown ? LONG_TIMEOUT_NANOS : SHORT_TIMEOUT_NANOS);
     removeSlot(slot);
-    Level level = levels.get(record.demand().options().priority());
+    int priority = record.demand().options().priority();
+    Level level = levels.get(priority);
     Group group = timeoutNanos < LONG_TIMEOUT_NANOS ? level.shortWaits : level.longWaits;
     boolean isFirst = group.slots.isEmpty();
     if (isFirst) {
       group.thresholdMbpsByLink.clear();
+      group.attainableMbpsByLink.clear();
     }
     if (isFirst || topologyVersion < group.topologyVersion) {
       group.topologyVersion = topologyVersion;
@@ -122,19 +137,28 @@ final class FailedSearches {
     group.slots.set(slot);
     waitingSlots.set(slot);
     for (int link : plan.blockingLinks()) {
-      group.thresholdMbpsByLink.mergeLong(link, bookings.getFreeMbps(link), Math::min);
+      group.watchLink(link, priority, bookings);
       if (record.isBidirectional()) {
-        group.thresholdMbpsByLink.mergeLong(link ^ 1, bookings.getFreeMbps(link ^ 1), Math::min);
+        group.watchLink(link ^ 1, priority, bookings);
       }
     }
   }
 
-  /** The blocking links omit drains, and may lack a label or a rule instead. */
+  /**
+   * The blocking links omit drains, and may lack a label or a rule instead. If one has enough
+   * preemptible bandwidth but the plan may not preempt, the obstacle is on an unknown further link.
+   */
   private static boolean lacksOnlyBandwidth(Plan plan, LinkBookings bookings) {
     PathRequirement path = PathRequirement.ofMove(plan.record(), plan.record().bandwidthMbps());
     return !plan.blockingLinks().isEmpty()
         && bookings.getInventory().getDrains().isEmpty()
-        && plan.blockingLinks().intStream().noneMatch(link -> bookings.hasCapacity(link, path));
+        && plan.blockingLinks()
+            .intStream()
+            .noneMatch(link ->
+                bookings.hasCapacity(link, path)
+                    || (!plan.mayPreempt()
+                        && bookings.hasCapacityAfterPreemption(
+                            link, path, path.getPriority() + 1)));
   }
 
   boolean containsSlot(int slot) {
@@ -162,7 +186,7 @@ final class FailedSearches {
         continue;
       }
       for (Group group : level.groups) {
-        if (group.isDue(nowNanos, topologyVersion, bookings)) {
+        if (group.isDue(nowNanos, topologyVersion, priority, bookings)) {
           level.isDraining = true;
           level.releaseNanos = nowNanos;
           level.drainNanos = nowNanos;
