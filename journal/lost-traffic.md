@@ -22,13 +22,13 @@ An *entry link* leads from an unlisted switch to a listed one, and has its carri
 `LostTrafficTracker` follows these, and adds the entry link's capacity to each link that it reaches. Beyond 64 entry links or 524,288 rules, it adds their sum to every booked link.
 A switch that was added after the break does not count, or each newly cabled switch would withhold bandwidth ever after a restore. That needs the number of switches at the break, in version 5 snapshots.
 
-The leader alone applies the bound. A reserve or resize that does not fit beside it gets another route, or waits 1 s, or gets `OVERLOADED`. It preempts nothing. Planned moves wait, and a restoration prefers another route.
+The leader alone applies the bound. A reserve or resize that does not fit beside it gets another route, or waits 1 s, or gets `OVERLOADED`. It preempts nothing. Planned moves wait, and a restoration or a preemption victim prefers another route.
 
 **Cost.** While a cabled switch stays unconnected after a break, writes that need the links behind it can be refused; on links no larger than its own, all of them. Connecting, unplugging or removing the switch ends that. A cluster without a break pays one comparison per write.
 
 ## What remains
 
-- A broken path without another route, a standby path, and the backup's own reservations are installed although lost traffic may share their links. The only alternative is to keep them down until the switch connects, which trades a possible overbooking for a certain outage.
+- A broken path or a preemption victim without another route, a standby path, and the backup's own reservations are installed although lost traffic may share their links. The only alternative is to keep them down until the switch connects, which trades a possible overbooking for a certain outage.
 - A link that regains its carrier, and the moment between a switch's listing and its rule changes, are not covered. Neither is a switch that the backup lacks, once it is added.
 - [OUTAGE-751](bugs/OUTAGE-751-restore-cuts-moved-path.md) is the other side of the same choice. A path that moved after the backup uses links on which the backup books nothing for it, and may book everything for others.
   If its rules stayed, no bound on new writes could protect those others, and the reach of lost traffic would be unknown.

@@ -12,7 +12,7 @@
 |---|---|
 | Lost reservations that share segments with restored ones | Covered, since the bound follows the rules and not the records |
 | `accept-disks`, and a return to old directories | Covered from cluster version 5 |
-| A restoration without another route, a new standby path, the detours of a removal, and the backup's own paths | Open. Most could only stay down instead |
+| A restoration or a [preemption victim](WRONG-830-victim-detour-ignores-lost-traffic.md) without another route, a new standby path, the detours of a removal, and the backup's own paths | Open. Most could only stay down instead |
 
 **Tests.** `LostTrafficTest`. The tester's script on Open vSwitch now gets `OVERLOADED`, and loses no packet.
 

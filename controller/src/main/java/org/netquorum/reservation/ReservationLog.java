@@ -64,6 +64,7 @@ public final class ReservationLog {
     this.scheduler = scheduler;
     tracker = new ProposalTracker(scheduler);
     proposals.setShedListener(tracker::onProposalShed);
+    proposals.setDeferralListener(tracker::onProposalDeferred);
     log.addListener(
         new ReplicatedLog.Listener() {
           @Override

@@ -66,6 +66,9 @@ public final class ProposalTracker {
     /** The checks that have found a later proposal of the class decided. */
     int overtakenCheckCount;
 
+    /** The leader has deferred the decision, so its time is no latency sample. */
+    boolean isDeferred;
+
     Entry(long id, WorkClass workClass, long sentNanos, boolean isResent, Proposer proposer) {
       this.id = id;
       this.workClass = workClass;
@@ -102,8 +105,8 @@ public final class ProposalTracker {
   }
 
   /**
-   * Returns the recent peak of the time from a proposal to its applied decision. It is up to 67 ms
-   * too high, and at most {@link #MAX_TIMEOUT_NANOS}.
+   * Returns the recent peak of the time from a proposal to its applied decision, or to the notice
+   * of its deferral. It is up to 67 ms too high, and at most {@link #MAX_TIMEOUT_NANOS}.
    */
   public long getDecisionLatencyNanos() {
     return decisionLatencyNanos;
@@ -126,6 +129,16 @@ public final class ProposalTracker {
       if (entry.proposer.isAwaited(proposalId)) {
         entry.proposer.onShed();
       }
+    }
+  }
+
+  /** Handles the leader's notice that the decision of a proposal waits for another event. */
+  public void onProposalDeferred(long proposalId) {
+    Entry entry = entriesById.get(proposalId);
+    if (entry != null && !entry.isDeferred && entry.proposer.isAwaited(proposalId)) {
+      // The time so far was spent in the network and in the leader's queue.
+      recordLatency(entry, scheduler.getNanos());
+      entry.isDeferred = true;
     }
   }
 
@@ -157,7 +170,9 @@ public final class ProposalTracker {
     }
     int ordinal = entry.workClass.ordinal();
     lastDecisionNanos[ordinal] = nowNanos;
-    recordLatency(entry, nowNanos);
+    if (!entry.isDeferred) {
+      recordLatency(entry, nowNanos);
+    }
     // The decision of a resent proposal may be that of its first copy, which overtook nothing.
     if (!entry.isResent) {
       newestDecidedIds[ordinal] = Math.max(newestDecidedIds[ordinal], entry.id);
@@ -190,7 +205,9 @@ public final class ProposalTracker {
     if (ageNanos < timeoutNanos || nowNanos - lastDecisionNanos[ordinal] < timeoutNanos) {
       return false;
     }
-    timedOutEntries.putIfAbsent(entry.workClass, entry);
+    if (!entry.isDeferred) {
+      timedOutEntries.putIfAbsent(entry.workClass, entry);
+    }
     return true;
   }
 }

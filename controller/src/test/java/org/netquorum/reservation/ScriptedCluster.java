@@ -224,6 +224,10 @@ final class ScriptedCluster {
       shedListener = listener;
     }
 
+    /** {@link ScriptedLeader} delivers no deferral notices. */
+    @Override
+    public void setDeferralListener(LongConsumer listener) {}
+
     @Override
     public void read(
         StateClass stateClass, long key, BooleanSupplier needsCommitted, ReadCallback callback) {

@@ -1,6 +1,7 @@
 package org.netquorum.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -127,6 +128,21 @@ class ProposalTrackerTest {
     }
     decideAfterMillis(new Sender("move", WorkClass.RESTORATION), 1500);
     assertEquals(List.of("lost r0"), events);
+  }
+
+  @Test
+  void deferredProposalIsSampledOnlyUntilItsNotice() {
+    Sender sender = sendRequest("deferred");
+    sender.resends = true;
+    scheduler.advanceMillis(200);
+    tracker.onProposalDeferred(sender.proposalId);
+    assertEquals(200_000_000L, tracker.getDecisionLatencyNanos());
+
+    scheduler.advanceMillis(550);
+    assertEquals(List.of("lost deferred"), events);
+    tracker.onProposalDeferred(sender.proposalId);
+    decideAfterMillis(sender, 400);
+    assertTrue(tracker.getDecisionLatencyNanos() < 200_000_000L);
   }
 
   @Test

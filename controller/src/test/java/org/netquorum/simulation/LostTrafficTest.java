@@ -7,6 +7,7 @@ import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
@@ -138,6 +139,63 @@ class LostTrafficTest extends ThreeRouteFixture {
             assertFalse(
                 readPaths().get("broken").equals("zxb") && isDelivered(grown),
                 "1800 Mbit/s on 1000"));
+  }
+
+  @Test
+  void victimPrefersADetourWithoutLostTraffic() {
+    assertEquals("zxyb", preemptVictim(/* victimMbps= */ 100));
+  }
+
+  @Test
+  void victimWithoutAnotherDetourIsMovedBesideLostTraffic() {
+    String detour = preemptVictim(/* victimMbps= */ 900);
+    expectFailure(
+        "WRONG-750",
+        "1800 Mbit/s",
+        () -> assertFalse(detour.equals("zxb") && isDelivered(grown), "1800 Mbit/s on 1000"));
+  }
+
+  /** Returns the path of the victim after its preemption on the link from z to b. */
+  private String preemptVictim(long victimMbps) {
+    startCluster(1000);
+    loseGrowth();
+    reserve(createRequest("victim", "zb", victimMbps, 100_000));
+    reserve(createRequest("gold", "zb", 950, 3000).toBuilder().setPriority(0).build());
+    deployment.getEvents().runFor(3_000);
+    return readPaths().get("victim");
+  }
+
+  /** OUTAGE-831. The leader defers each of the refused writes for 1 s. */
+  @Test
+  void deferredWritesDoNotDelayTheRestorationOfADeadControllersShare() {
+    startCluster(1000);
+    loseGrowth();
+    List<Reservation> reservations =
+        IntStream.range(0, 12)
+            .mapToObj(index -> reserve(createRequest("r" + index, "zb", 5, 100_000)))
+            .toList();
+    var calls =
+        MEMBER_IDS.stream()
+            .map(id ->
+                deployment.startCall(
+                    id,
+                    ReservationServiceGrpc.getReserveMethod(),
+                    createRequest("deferred" + id, "xb", 900, 1000)))
+            .toList();
+    calls.forEach(call -> assertEquals(Reason.OVERLOADED, call.awaitCompletion().getReason()));
+    deployment.getEvents().runFor(100);
+    DataPlane dataPlane = deployment.getDataPlane();
+    var oldTraces = reservations.stream().map(dataPlane::tracePacket).toList();
+
+    List.copyOf(deployment.getHosts()).getLast().cutPower();
+    dataPlane.setLinkCut(LINK_FROM_Z_TO_B, true);
+    deployment.getEvents().runFor(1_200);
+    for (Reservation reservation : reservations) {
+      assertFalse(
+          oldTraces.contains(dataPlane.tracePacket(reservation)),
+          reservation.getId() + " still uses the cut link");
+      assertTrue(isDelivered(reservation));
+    }
   }
 
   private static ReserveRequest createRequest(

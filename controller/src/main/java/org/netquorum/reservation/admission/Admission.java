@@ -212,7 +212,8 @@ public final class Admission implements BlockLog.Producer<ReplicaState> {
     int itemCount = proposal.hasRestore() ? proposal.getRestore().getChangesCount() : 1;
     for (int index = 0; index < itemCount; index++) {
       PendingProposal pending =
-          new PendingProposal(origin, proposal, index, memberCount, this::checkToken);
+          new PendingProposal(
+              origin, proposal, index, memberCount, this::checkToken, exchange::reportDeferral);
       if (!queue.trySubmit(workClass, client, pending)) {
         reportShed(pending);
       }

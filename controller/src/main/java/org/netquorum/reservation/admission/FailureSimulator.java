@@ -103,7 +103,7 @@ public final class FailureSimulator {
     this.isCancelled = isCancelled;
     restorations = new RestorationSimulator(copy, budget, search::getVerifiedMtuBytes);
     log = restorations.getLog();
-    preemptions = new PreemptionPlanner(log, search, switchStates);
+    preemptions = new PreemptionPlanner(log, search, switchStates, /* lostTraffic= */ () -> null);
   }
 
   /**

@@ -49,7 +49,11 @@ final class InventoryChunkRules {
         new InventoryRetryQueue.Writer(
             pending.origin.id(), pending.proposal.getInventoryRequestKey());
     boolean isLast = pending.proposal.getInventoryChunk().getLast();
-    if (!pending.checkToken() || (isLast && retries.tryDefer(writer, () -> decideChunk(pending)))) {
+    if (!pending.checkToken()) {
+      return;
+    }
+    if (isLast && retries.tryDefer(writer, () -> decideChunk(pending))) {
+      pending.reportDeferral();
       return;
     }
     InventoryRefusal refusal = log.runAtomically(() -> writeChunk(pending, writer));

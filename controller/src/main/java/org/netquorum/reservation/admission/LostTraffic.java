@@ -3,6 +3,7 @@ package org.netquorum.reservation.admission;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.PathVersion;
@@ -35,10 +36,15 @@ record LostTraffic(LinkBookings bookings, IntToLongFunction maxMbps) {
 
   /** Returns the best route on which {@code path} fits beside this traffic, or null. */
   @Nullable Route findRoute(PathSearch search, PathRequirement path) {
+    return findRoute(search, path, link -> bookings.canAddPath(link, path));
+  }
+
+  /** Returns the best route of links that pass {@code fits} and are not blocked, or null. */
+  @Nullable Route findRoute(PathSearch search, PathRequirement path, IntPredicate fits) {
     return search.findRoute(
         bookings,
         path,
-        link -> bookings.canAddPath(link, path) && !blocksLink(link, path),
+        link -> fits.test(link) && !blocksLink(link, path),
         /* isRestoration= */ false);
   }
 

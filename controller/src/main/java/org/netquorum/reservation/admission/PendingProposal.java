@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
@@ -35,13 +36,17 @@ final class PendingProposal {
 
   private final int memberCount;
   private final Predicate<PendingProposal> authorizer;
+  private final Consumer<PendingProposal> deferralReporter;
+  private boolean isDeferralReported;
 
   PendingProposal(
       Origin origin,
       Proposal proposal,
       int changeIndex,
       int memberCount,
-      Predicate<PendingProposal> authorizer) {
+      Predicate<PendingProposal> authorizer,
+      Consumer<PendingProposal> deferralReporter) {
+    this.deferralReporter = deferralReporter;
     this.memberCount = memberCount;
     this.authorizer = authorizer;
     this.origin = origin;
@@ -55,6 +60,14 @@ final class PendingProposal {
    */
   boolean checkToken() {
     return authorizer.test(this);
+  }
+
+  /** Tells the origin, once, that the further wait for the decision is no commit latency. */
+  void reportDeferral() {
+    if (!isDeferralReported) {
+      isDeferralReported = true;
+      deferralReporter.accept(this);
+    }
   }
 
   DecisionContext createContext(DecisionCause cause, int link) {

@@ -3,9 +3,12 @@ package org.netquorum.reservation.admission;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DownReason;
@@ -64,8 +67,14 @@ final class PreemptionPlanner {
   private final PathRules pathRules;
   private final SwitchStateTable switchStates;
   private final VictimIndex victimIndex;
+  private final Supplier<@Nullable LostTraffic> lostTraffic;
 
-  PreemptionPlanner(DecisionLog log, PathSearch search, SwitchStateTable switchStates) {
+  PreemptionPlanner(
+      DecisionLog log,
+      PathSearch search,
+      SwitchStateTable switchStates,
+      Supplier<@Nullable LostTraffic> lostTraffic) {
+    this.lostTraffic = lostTraffic;
     this.log = log;
     this.search = search;
     this.switchStates = switchStates;
@@ -171,13 +180,16 @@ final class PreemptionPlanner {
     };
   }
 
+  /** Like a restoration, a detour shares a link with lost traffic only without another route. */
   private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {
     LinkBookings bookings = state.getBookings();
     PathRequirement path = PathRequirement.ofMove(victim, victim.bandwidthMbps());
-    return search.findRoute(
-        bookings,
-        path,
-        link -> !selector.isShortLink(victim, link) && bookings.canAddPath(link, path),
-        /* isRestoration= */ true);
+    IntPredicate fits =
+        link -> !selector.isShortLink(victim, link) && bookings.canAddPath(link, path);
+    Route detour = search.findRoute(bookings, path, fits, /* isRestoration= */ true);
+    LostTraffic traffic = lostTraffic.get();
+    return detour != null && traffic != null && traffic.blocksAnyRoute(List.of(detour), path)
+        ? Objects.requireNonNullElse(traffic.findRoute(search, path, fits), detour)
+        : detour;
   }
 }

@@ -129,13 +129,16 @@ final class Preemptor {
       DecisionLog log,
       Scheduler scheduler,
       PathSearchQueue searches,
-      SwitchStateTable switchStates) {
+      SwitchStateTable switchStates,
+      LostTrafficTracker lostTraffic) {
     this.log = log;
     this.scheduler = scheduler;
     this.searches = searches;
     state = log.getState();
     nextEarlyVisitNanos = scheduler.getNanos();
-    planner = new PreemptionPlanner(log, searches.getPathSearch(), switchStates);
+    planner =
+        new PreemptionPlanner(
+            log, searches.getPathSearch(), switchStates, lostTraffic::findLostTraffic);
   }
 
   PreemptionPlanner getPlanner() {
@@ -206,6 +209,7 @@ final class Preemptor {
         progress.finalOutcome = Outcome.RELEASE_UNCONFIRMED;
         Hold hold =
             addHold(winner.id(), new Hold(winner.path(), route, retry, /* predecessor= */ null));
+        pending.reportDeferral();
         addEvictions(hold, pending, selector);
         runEvictions(hold);
         return null;
@@ -217,6 +221,7 @@ final class Preemptor {
         } else if (isDryRun) {
           return Outcome.APPLIED;
         } else {
+          pending.reportDeferral();
           progress.found = found;
           pending.searchCount = 0;
           addHold(
@@ -250,6 +255,7 @@ final class Preemptor {
       PreemptiveSearch.Result found,
       Consumer<@Nullable Route> retry) {
     pending.searchCount = 0;
+    pending.reportDeferral();
     waitingWinners.add(() -> {
       if (!searches.getPathSearch().areLinksUp(Routes.getAllLinks(found.route()))) {
         progress.found = null;

@@ -13,4 +13,7 @@ public interface ProposalChannel {
 
   /** {@code listener} receives the id of each proposal that was discarded without a decision. */
   void setShedListener(LongConsumer listener);
+
+  /** {@code listener} receives the id of each proposal whose decision the leader has deferred. */
+  void setDeferralListener(LongConsumer listener);
 }

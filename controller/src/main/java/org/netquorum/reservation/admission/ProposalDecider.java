@@ -37,8 +37,8 @@ final class ProposalDecider {
     var searches = new PathSearchQueue(scheduler, routing.searchPool(), routing.pathSearch());
     var removalHolds = new RemovalHolds(scheduler);
     var idFences = new ConnectionFences<Long>();
-    preemptor = new Preemptor(log, scheduler, searches, routing.switchStates());
     var lostTraffic = new LostTrafficTracker(state, routing.switchStates());
+    preemptor = new Preemptor(log, scheduler, searches, routing.switchStates(), lostTraffic);
     requestRules =
         new RequestRules(
             log,

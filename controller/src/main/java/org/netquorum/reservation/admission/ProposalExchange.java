@@ -18,12 +18,15 @@ import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.WorkClass;
 
 /**
- * Both ends of the peer protocol between origins and admission. Proposals and shed notices travel
- * in batches, which the admission thread encodes and decodes.
+ * Both ends of the peer protocol between origins and admission. Proposals and notices travel in
+ * batches, which the admission thread encodes and decodes.
  */
 public final class ProposalExchange implements ProposalChannel {
   /** A batch ends with the proposal that reaches this size. */
   private static final int BATCH_BYTES = 64 << 10;
+
+  /** Limits the deferral notices to 20 messages per second and origin. */
+  private static final long DEFERRAL_BATCH_NANOS = 50_000_000L;
 
   private final LongSupplier localIncarnation;
   private final Scheduler stateThread;
@@ -34,6 +37,7 @@ public final class ProposalExchange implements ProposalChannel {
   // State thread.
   private final Pacer batchPacer;
   private LongConsumer shedListener = _ -> {};
+  private LongConsumer deferralListener = _ -> {};
   private IntConsumer writeCounter = _ -> {};
   private List<Proposal> batch = new ArrayList<>();
   private int batchTargetId;
@@ -41,6 +45,7 @@ public final class ProposalExchange implements ProposalChannel {
   // Admission thread.
   private BiConsumer<Origin, Proposal> proposalReceiver = (_, _) -> {};
   private final Map<Origin, AdmissionMessage.Builder> shedNotices = new LinkedHashMap<>();
+  private final Map<Origin, AdmissionMessage.Builder> deferralNotices = new LinkedHashMap<>();
 
   /**
    * @param batchIntervalNanos the minimum time between two batches for another controller, whose
@@ -91,6 +96,11 @@ public final class ProposalExchange implements ProposalChannel {
     shedListener = listener;
   }
 
+  @Override
+  public void setDeferralListener(LongConsumer listener) {
+    deferralListener = listener;
+  }
+
   /** Starts to receive. {@code receiver} is called on the admission thread. */
   void startReceiving(BiConsumer<Origin, Proposal> receiver) {
     proposalReceiver = receiver;
@@ -100,18 +110,30 @@ public final class ProposalExchange implements ProposalChannel {
   /** Admission thread: tells the origin that {@code pending} will never be decided. */
   void reportShed(PendingProposal pending) {
     if (shedNotices.isEmpty()) {
-      admissionThread.execute(this::flushShedNotices);
+      admissionThread.execute(() -> flushNotices(shedNotices));
     }
     shedNotices
-        .computeIfAbsent(
-            pending.origin,
-            origin -> AdmissionMessage.newBuilder().setOriginIncarnation(origin.incarnation()))
+        .computeIfAbsent(pending.origin, ProposalExchange::createNotice)
         .addShedProposalIds(pending.proposal.getId());
   }
 
-  private void flushShedNotices() {
-    shedNotices.forEach((origin, notice) -> sendMessage(origin.id(), notice.build()));
-    shedNotices.clear();
+  /** Admission thread: tells the origin that the decision of {@code pending} is deferred. */
+  void reportDeferral(PendingProposal pending) {
+    if (deferralNotices.isEmpty()) {
+      admissionThread.schedule(DEFERRAL_BATCH_NANOS, () -> flushNotices(deferralNotices));
+    }
+    deferralNotices
+        .computeIfAbsent(pending.origin, ProposalExchange::createNotice)
+        .addDeferredProposalIds(pending.proposal.getId());
+  }
+
+  private static AdmissionMessage.Builder createNotice(Origin origin) {
+    return AdmissionMessage.newBuilder().setOriginIncarnation(origin.incarnation());
+  }
+
+  private void flushNotices(Map<Origin, AdmissionMessage.Builder> notices) {
+    notices.forEach((origin, notice) -> sendMessage(origin.id(), notice.build()));
+    notices.clear();
   }
 
   private void flushBatch() {
@@ -170,11 +192,12 @@ public final class ProposalExchange implements ProposalChannel {
     for (Proposal proposal : message.getProposalsList()) {
       proposalReceiver.accept(origin, proposal);
     }
-    if (message.getShedProposalIdsCount() > 0) {
+    if (message.getShedProposalIdsCount() > 0 || message.getDeferredProposalIdsCount() > 0) {
       stateThread.execute(() -> {
         // An earlier boot used the same ids for other proposals.
         if (message.getOriginIncarnation() == localIncarnation.getAsLong()) {
           message.getShedProposalIdsList().forEach(shedListener::accept);
+          message.getDeferredProposalIdsList().forEach(deferralListener::accept);
         }
       });
     }

@@ -111,6 +111,7 @@ final class RefusalDeferrals {
     }
     // On busy links, each retry may need a search. The intervals between those double.
     long delayNanos = pending.searchCount == 0 ? 0 : Math.min(elapsedNanos, remainingNanos);
+    pending.reportDeferral();
     addRetry(new Retry(scheduler.getNanos() + delayNanos, retry));
     return null;
   }
@@ -123,6 +124,7 @@ final class RefusalDeferrals {
     if (nowNanos >= pending.deferralDeadlineNanos || retries.size() >= MAX_DEFERRED_COUNT) {
       return false;
     }
+    pending.reportDeferral();
     addRetry(new Retry(nowNanos, retry));
     return true;
   }

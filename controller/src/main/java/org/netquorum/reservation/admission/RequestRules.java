@@ -109,6 +109,7 @@ final class RequestRules {
     }
     if (outcome == null) {
       if (request.getKind() != Request.Kind.RELEASE && preemptor.isInvolved(request.getId())) {
+        pending.reportDeferral();
         preemptor.deferTask(request.getId(), () -> restartRequest(pending, request));
         return;
       }
@@ -116,6 +117,7 @@ final class RequestRules {
       if (isBehindOthers
           && supersededRetries.tryDefer(
               request, state.getLastSequence() + 1, () -> restartRequest(pending, request))) {
+        pending.reportDeferral();
         return;
       }
       ReservationRecord record = state.findRecord(request.getId());
@@ -125,6 +127,7 @@ final class RequestRules {
               record == null ? WireValues.decodeDemand(request.getDemand()) : record.demand(),
               request.getCandidatesList(),
               () -> restartRequest(pending, request))) {
+        pending.reportDeferral();
         return;
       }
       long fenceSequence = state.getFenceSequence(idKey);

@@ -93,6 +93,7 @@ final class RestorationRules {
         || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
     } else if (preemptor.isInvolved(record.id())) {
+      pending.reportDeferral();
       preemptor.deferTask(record.id(), () -> decideChange(pending, candidates));
       return;
     } else if (isOptional(change) && Routes.entersDrain(state.getInventory(), record, candidates)) {

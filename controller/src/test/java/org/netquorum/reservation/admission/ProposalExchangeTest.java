@@ -33,7 +33,7 @@ class ProposalExchangeTest implements PeerChannel {
   ProposalExchangeTest() {
     exchange.setShedListener(shedIds::add);
     exchange.startReceiving((origin, proposal) ->
-        receivedProposals.add(new PendingProposal(origin, proposal, 0, 1, _ -> true)));
+        receivedProposals.add(new PendingProposal(origin, proposal, 0, 1, _ -> true, _ -> {})));
   }
 
   @Override
