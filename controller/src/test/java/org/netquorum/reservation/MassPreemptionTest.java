@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.common.collect.Lists;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -28,6 +30,7 @@ import org.netquorum.reservation.wire.Request;
 /** Preemptions with many winners or many victims (OUTAGE-720, OUTAGE-721). */
 class MassPreemptionTest {
   private static final int[] DETOUR_LINKS = {2, 4};
+  private static final int[] FREE_DETOUR_LINKS = {0, 4, 6};
 
   private ScriptedCluster cluster;
 
@@ -126,6 +129,62 @@ class MassPreemptionTest {
     confirmRecord("bulk0");
     cluster.advanceMillis(100);
     assertEquals(2, cluster.getBookedMbps(1));
+  }
+
+  @Test
+  void brokenPrimaryIsRestoredWhileThePreemptionForItsStandbyWaits() {
+    failStandbyThenPrimary(Protection.STANDBY);
+    assertEquals(2, listDownRecords("bulk").size());
+    int[] linksDuringHold = getRecord("gold").getCurrentPath().links();
+    confirmRecord("bulk1");
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(1000);
+    assertArrayEquals(FREE_DETOUR_LINKS, getRecord("gold").getCurrentPath().links());
+    expectFailure(
+        "OUTAGE-841",
+        "links after 6 s: [0, 2]",
+        () ->
+            assertArrayEquals(
+                FREE_DETOUR_LINKS,
+                linksDuringHold,
+                "links after 6 s: " + Arrays.toString(linksDuringHold)));
+  }
+
+  @Test
+  void brokenPrimaryWithoutProtectionIsRestoredWithoutVictims() {
+    failStandbyThenPrimary(Protection.NONE);
+    assertArrayEquals(FREE_DETOUR_LINKS, getRecord("gold").getCurrentPath().links());
+    assertEquals(0, listDownRecords("bulk").size());
+  }
+
+  /**
+   * Fails the links a-b and m-b, and advances 6 s, in which only "bulk0" confirms. The detour over
+   * n shares m with the primary path of "gold", so a new standby path needs the full link p-b.
+   */
+  private void failStandbyThenPrimary(Protection protection) {
+    cluster =
+        new ScriptedCluster(
+            "a m 100 10",
+            "m b 100 10",
+            "m n 100 15",
+            "n b 100 15",
+            "a b 100 25",
+            "a p 100 995",
+            "p b 2 5");
+    reservePaths("bulk", 2, "pb", 1, 7);
+    cluster.await(
+        submitReserve(
+            "gold", "ab", 2, DemandOptions.DEFAULT.withPriority(0).withProtection(protection)));
+    assertArrayEquals(new int[] {0, 2}, getRecord("gold").getCurrentPath().links());
+    cluster.setLinkState(4, LinkState.DOWN);
+    for (int step = 0; step < 3000 && listDownRecords("bulk").isEmpty(); step++) {
+      cluster.advanceMillis(1);
+    }
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(3000);
+    confirmRecord("bulk0");
+    cluster.advanceMillis(3000);
   }
 
   @Test
