@@ -1,0 +1,53 @@
+# The standard run and the 48-controller run after the fixes for overload
+
+The builds alternated, three runs each, on 32 otherwise idle AMD EPYC cores, without a warm-up run or a history. Every run used the newer `bench`, which counts unrestored paths at the time of the repair.
+Each build has its own emulators and JVM options. Cells list the runs in order.
+
+## `benchmarks/standard-run 7201 --skip-audit`
+
+| | 77f92c15 | 0d36d063 | Required | Target |
+|---|---|---|---|---|
+| Time that the cores waited for their host, s | 7, 33, 1 | 3, 1, 2 | | |
+| `local up`, s | 44, 37, 32 | 44, 40, 37 | | |
+| Preload, s | 26.0, 25.3, 22.5 | 22.6, 22.5, 21.9 | | |
+| Calm: installed p50, ms | 120, 127, 116 | 118, 116, 117 | No worse | 110 |
+| Calm: installed p99, ms | 196, 176, 156 | 168, 164, 165 | No worse | 170, met |
+| Restored p50 of 20,000 paths, ms | 1,176, 1,172, 1,339 | 1,109, 1,079, 1,070 | | |
+| Restored p99, ms; the busiest ingress needs 132 | 2,462, 2,382, 1,910 | 1,724, 1,538, 1,835 | 3,000 | 1,000 |
+| Installed p99 during that failure, ms | 1,411, 1,536, 1,136 | 678, 648, 725 | | |
+| Storm: installed p50, ms | 715, 925, 517 | 280, 260, 239 | | |
+| Storm: installed p99, ms | 2,359, 2,294, 2,531 | 1,136, 1,202, 1,041 | | |
+| 62,000 paths left the flapping links, p99, s | 7.3, 7.8, 6.1 | **9.7, 9.5, 8.7** | | |
+| Of 1,000 sampled ones, still there after the 10 s | 0, 0, 0 | **8, 5, 0** | | |
+| 20,000 writes/s: installed p50, ms | 1,645, 1,722, 955 | 1,198, 1,018, 929 | | |
+| 20,000 writes/s: installed p99, ms | 3,867, 4,538, 2,431 | 2,548, 2,679, 2,053 | 3,400 | 400 |
+| Of those 220,000 requests, `OVERLOADED` | 1, 24,033, 0 | 1, 0, 0 | None | None |
+
+The restoration and the writes during a failure or a storm are faster beyond the old ranges. The peak is within its old range, and the old build's two slow runs also waited more for their host.
+The writes in a storm gain at the expense of the moves off flapping links, which take a third longer.
+
+## `benchmarks/scale-run 7202`
+
+| | 77f92c15 | 86a75869 | Required | Target |
+|---|---|---|---|---|
+| Time that the cores waited for their host, s | 13, 1, 1 | 38, 2, 1 | | |
+| `local up`, s | 110, 90, 86 | 95, 61, 72 | | |
+| Calm: installed p50, ms | 146, 84, 83 | 169, 125, 86 | | |
+| Storm: restored p50 of 33,000 paths, s | 29.4, 14.2, 11.9 | 11.1, 8.3, 9.4 | | |
+| Storm: restored p99, s | over 29 (43% unrestored), 22.9, 18.3 | 22.6, 16.1, 15.2 | 8.5 | 3 |
+| Storm: installed p50, s | 2.8, 1.7, 1.6 | **3.7, 2.3, 1.8** | | |
+| Storm: installed p99, s | 9.7, 4.6, 4.6 | 8.5, 4.9, 5.3 | 2.8 | 0.8 |
+| Storm: failed requests | 11%, 0, 0 | 0.9%, 7, 14 | | None |
+| Of 1,000 sampled paths on flapping links, still there after 30 s | 495, 0, 0 | **598, 502, 248** | | None |
+| Partition: failed | 69%, 49%, 54% | 57%, 42%, 47% | 21% | 2% |
+| Partition: installed p50, s | 4.3, 1.6, 1.8 | **3.9, 3.0, 3.6** | | |
+| The 16 s after healing: failed | 69%, 14%, 19% | 28%, 14%, 25% | 4% | None |
+
+**No required figure of this run is met.** The required ones come from another seed, whose spine had 19,000 paths. The spine's paths return sooner, and the worst run is less bad. The partition's ranges overlap, although the newer emulator's choice of controllers makes it easier.
+
+**Two things became worse.** A quarter to a half of the paths stay on flapping links for the whole storm, where 0.4.0 moved them all in its two good runs. So fewer moves complete in all, and the writes still take as long.
+And the writes that succeed in the partition take twice as long. Neither cause is established. The candidates are the [windows of restoration](restoration-scheduler.md), the [longer batches](write-cost.md) and the writes that [leave the window](takeover-work.md); none was timed alone at this size.
+
+[overloaded-leader.md](overloaded-leader.md) shows what limits this run. The same partition on [separate machines](where-the-time-goes.md) is in another entry.
+
+Not run: 24 cores, rings and meshes, and `failure-scenario` at full size.
