@@ -308,3 +308,101 @@ Beside 77f92c15, on the same machines and with the same `bench`:
 3. At the reference size, how many requests fail while c13 to c32 are cut off? The same runs give the switchover with 10% protected, whose target for the p99 is 100 ms.
 
 The layout is that of the fourth table, 88 machines with 6 cores: each controller needs its own, and the national size did not start with half as many emulator hosts.
+
+## Sixth table: 0.4.1 beside 77f92c15
+
+Six runs on the same 88 machines, each in a new cluster, with the `bench` of 0.4.1 and without the final audit. In order: the reference size with b15bd0ee and 77f92c15, the national size with both, and the reference size with fd6c558a and 77f92c15.
+That is one pair at the national size and two at the reference size, not the three that a comparison should have. Processors can differ between the machines, and their traffic passes through tunnels that use their cores.
+Latencies are the p50 / p99 of the worst region in ms. "Lost" is the CPU time that other tenants took from the mean and the worst machine, in cores of 6.
+
+### National size, seed 7211
+
+`region-failure-phases.json` with a rule limit of 2,000. Six controllers lost 2.7 to 3.6 cores in the steady phase of 0.4.1, so **these were not healthy hosts**, and the first question stays open for those. Both histories passed `check`.
+
+| Job | 0.4.1 | Lost | 77f92c15 | Lost | Limit; target |
+|---|---|---|---|---|---|
+| Install at 10,000 writes/s | 254 / 3,625 | 0.9; 3.6 | 610 / 4,608 | 0.9; 3.2 | 114; p99 500 |
+| Its failed requests; replies not installed yet | 0.1%; 854 | | 9.3%; 26,532 | | 0 |
+| Switches taken over in its 40 s | 11,143 | | 20,977 | | 0 |
+| Restore 95,000 and 89,000 paths | 3,193 / 9,388 | 0.8; 3.7 | 6,361 / 17,777 | 0.8; 3.5 | p99 at most 2,400 |
+| Restore 91,000 and 86,000 while the leader's region dies | 6,099 / 10,306 | 0.8; 3.6 | 13,238 / over 28,000 | 1.0; 3.7 | The same, plus an election; p99 5,000 |
+| Failed requests in that phase | 1.7% | | 9.5% | | 0 |
+| Paths still broken at the repair, in both failures | 33 | | 22,125 | | 0 |
+| Reconciled after; the preload took, in s | 102; 91 | | 122; 125 | | |
+
+The limit of a restoration is the rate of the busiest ingress, summed over the load generators and both failures, so it is an upper bound.
+77f92c15 did far worse here than in the fourth table, where its plain failure had a p99 of 4.5 s. The machines, the seed and `bench` differ, so neither table says what a change gained against the other.
+
+### Reference size
+
+`partition-phases.json` with 10% protected and no rule limit. c13 to c32 were cut off for 12 s, and the leader was among them.
+0.4.1 also spreads the third controller of each emulated switch over all near regions. So in the second pair, 77f92c15 ran with the emulator of 0.4.1.
+
+| In the order of the runs | 0.4.1, seed 7201 | 77f92c15 | 0.4.1, seed 7203 | 77f92c15 | Limit; target |
+|---|---|---|---|---|---|
+| Failed requests in the partition's phase | **0.05%** | **21.8%** | **30.4%** | **25.4%** | 2% |
+| Lost by the host of c33, the new leader | **0.4** | **1.9** | **2.6** | **2.9** | |
+| Lost in that phase | 0.6; 3.7 | 0.8; 3.8 | 1.4; 4.0 | 1.1; 3.6 | |
+| Seconds from the cut until c34 replaced c33 | Never | 4.3 | 15.5 | 7.4 | |
+| Install in that phase | 714 / 5,935 | 1,418 / 8,880 | 2,392 / 8,659 | 1,210 / 8,724 | 114 |
+| Replies that were not installed yet | 1,062 | 11,971 | 3,012 | 4,650 | 0 |
+| Proposed owner changes | 17,399 | 25,310 | 16,996 | 28,258 | 12,500 |
+| Failed in the next 10 s | 0 | 0 | 0 | 0 | 0 |
+| Install, calm | 141 / 394 | 152 / 459 | 240 / 503 | 166 / 712 | 114 |
+| Restore 16,000 and 21,000 paths | 798 / 2,043 | 729 / 4,825 | 899 / 2,012 | 679 / 1,470 | 95 |
+| Switchover | 48 / 183 | 70 / 189 | 99 / 318 | 62 / 257 | 46; p99 100 |
+| Protected paths without a sample | 4 of 1,828 | 6 of 1,773 | 492 of 2,436 | 1,341 of 2,517 | |
+| Lost in the failure's phase | 0.6; 3.8 | 0.8; 3.8 | 1.3; 3.6 | 1.1; 3.6 | |
+
+**These runs do not show that 0.4.1 handles the partition better.** It met the target in the one run whose new leader had a healthy host, and 77f92c15 had no such run. With a starved leader it failed more requests than 77f92c15.
+
+### Stages, in 0.4.1
+
+A write, p50 / p99 in ms, each from the end of the previous stage, with 77f92c15 in brackets. Its slow stages can contain the events of a later write of the slot.
+
+| Until | National, 10,000/s | Partition, seed 7201 |
+|---|---|---|
+| Proposed | 1 / 436 (63 / 1,200) | 3 / 1,614 (65 / 1,875) |
+| Applied | 74 / 298 (95 / 330) | 161 / 1,181 (138 / 1,811) |
+| Other switches confirmed | 15 / **2,418** (120 / 20,560) | 33 / **2,882** (204 / 13,389) |
+| Ingress written | 8 / 428 (12 / 4,014) | 17 / 479 (17 / 2,103) |
+| Replied, after the revalidation | 75 / 484 (104 / 2,265) | 169 / 1,410 (136 / 3,429) |
+
+A restoration, in ms from the failure: paths 50 / 90 / 99%, then controllers 50% / 90% / last.
+
+| Until | National | With a dead region | Reference, seed 7201 |
+|---|---|---|---|
+| Detected | 288 / 347 / 385; 372 / 430 / 534 | 164 / 333 / 534; 504 / 623 / 3,853 | 138 / 204 / 295; 175 / 232 / 295 |
+| Proposed | 1,200 / 2,023 / **8,770**; 1,969 / 5,507 / 10,531 | 2,378 / **7,212** / 9,497; 8,515 / 10,307 / 10,430 | 410 / 882 / **1,624**; 623 / 1,068 / 2,222 |
+| Applied | 1,433 / 2,512 / 9,148; 10,059 / 10,388 / 10,597 | 5,122 / 8,380 / 9,636; 9,102 / 10,488 / 10,497 | 586 / 1,022 / 1,689; 1,233 / 2,035 / 2,282 |
+| Ingress written | 3,258 / 5,931 / 9,580; 9,865 / 10,618 / 19,430 | 5,522 / 8,721 / 10,253; 10,077 / 12,108 / 29,462 | 846 / 1,388 / 1,947; 1,441 / 2,042 / 2,356 |
+
+Cores until 90% of the controllers had written their rules, as running / of that in the kernel / waiting for a core. The rest of the time the threads were idle.
+
+| Threads, mean of the controllers | National | With a dead region | Reference |
+|---|---|---|---|
+| Switch | 0.54 / 0.18 / 0.09 | 0.58 / 0.18 / 0.09 | 0.35 / 0.12 / 0.09 |
+| State | 0.41 / 0.03 / 0.08 | 0.30 / 0.02 / 0.08 | 0.35 / 0.03 / 0.07 |
+| Consensus | 0.17 / 0.06 / 0.12 | 0.12 / 0.04 / 0.12 | 0.16 / 0.05 / 0.10 |
+| Search | 0.18 / 0.01 / 0.05 | 0.26 / 0.01 / 0.07 | 0.03 / 0 / 0.03 |
+| Disk | 0.05 / 0.04 / 0.06 | Under 0.03 | 0.04 / 0.03 / 0.04 |
+| Admission on the leader, running | 0.37 | 0.40, and 0.34 waiting | 0.48 |
+| The mean host, of 6; the busiest; the disk wait | 2.8; 4.0; 0.04 | 2.7; 4.7; 0.01 | 2.7; 4.3; 0.03 |
+
+### What stands in the way
+
+- **In the partition, a starved leader stays.** With seed 7203, 0.4.1 kept c33 until after the healing, whereas 77f92c15 replaced it within 8 s. Its admission thread ran 0.24 cores and waited 0.31, and a commit took 0.5 s at the median, against 0.16 s with seed 7201.
+  c34, which followed, lost 1.8 cores itself. Why the verdict came so late was not traced. The next step is to replace a leader whose threads wait that long, also during a large takeover.
+- **The last proposer was a slower machine.** In both plain failures it was c28, which lost about 3.6 cores. At the national size, 90% of the paths were proposed after 2.0 s, and c28 proposed the last of its share after 10.5 s.
+  The leader was mostly idle, so the next step is that others adopt a share that progresses slowly. At the reference size the proposals' p99 rose from 325 ms in 77f92c15 to 1,624. I did not separate the new scheduler's pacing from the slow hosts.
+- **With a dead region, the new leader sets the pace.** It was elected after 0.6 s, but half of the paths were applied only after 5.1 s, and 90% after 8.4 s. Its host was the busiest, with 4.7 cores: 0.5 compiled, and it still served switches.
+- **Switches still move without a fault (OUTAGE-540).** Of 11,647 proposed moves in the steady phase, 8,029 were `BALANCE`, 1,991 `OWNER_FAILED` and 992 `OWNER_SLOW`. Six controllers were degraded or recovering in it, and four of those were among the six slowest hosts.
+  The rebalancing presumably returns what such hosts had lost. c47 and c28, two of the slowest, owned the ingress of 47% of the slowest 1% of the writes.
+- The tracing of `bench` took 0.1 cores on each load generator during a restoration.
+
+### Mistakes
+
+- `check` failed on the first run, and found [WRONG-810](bugs/WRONG-810-new-reservation-starts-on-standby.md). The national run has that bug too, but no protected reservation. The run of the fixed build, with another seed, passed, as did both runs of 77f92c15.
+- With seed 7203, many switchovers seemed to precede their failure, and counted as `moved_earlier_count`. All load generators but the first take the time of a failure from the failed switch's own emulator, which can apply it after its neighbors, on a clock that differs by up to 20 ms.
+  That is the likely cause, and is not confirmed. Those two switchover figures are therefore unreliable, and all restoration times on separate machines can be too short by that delay.
+- The build of the measured commit waited seven minutes for other work on the same machine, which cost the third pair at the reference size. Build before the machine is taken.

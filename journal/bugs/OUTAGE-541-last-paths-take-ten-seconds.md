@@ -29,7 +29,7 @@ The ingress events alone cannot replace the trace, since they do not show whethe
 
 **Test.** `RestorationTrackerTest`. `BenchClusterTest` now expects a censored sample for its reservation that fits no detour.
 
-**Cost.** The traces run during the restoration again, one for each path, on the threads of the emulated switches. That cost was not measured by itself.
+**Cost.** The traces run during the restoration again, one for each path, on the threads of the emulated switches. Their thread in `bench` used 0.1 cores in a national restoration. The cost to the emulators was not measured by itself.
 
 ## Comparing builds
 
