@@ -50,4 +50,7 @@ And the writes that succeed in the partition take twice as long. Neither cause i
 
 [overloaded-leader.md](overloaded-leader.md) shows what limits this run. The same partition on [separate machines](where-the-time-goes.md) is in another entry.
 
+One further run of 444753f0, with seed 7204 and `CHECK=true`, passed `check` and the final audit. Its restored p99 was 12.1 s for 20,000 paths; 56% failed in the partition, and 39% after it.
+The standard run of these commits has no such twin.
+
 Not run: 24 cores, rings and meshes, and `failure-scenario` at full size.
