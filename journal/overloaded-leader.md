@@ -75,4 +75,4 @@ Not built: an exclusive core for a local leader, a smaller difference of weights
 ## What stands in the way
 
 Half of the controllers' cores are used before the first request, mostly by echoes that the age bound needs. Every decision is applied 48 times, and the one serial stage gets the share of any other process.
-A cluster that sustains about 9,000 requests/s on this machine cannot add 12,500 takeovers, or the catch-up of 20 replicas, to 8,000. [Separate machines](where-the-time-goes.md) do not have these limits.
+A cluster that sustains about 9,000 requests/s on this machine cannot add 12,500 takeovers, or the catch-up of 20 replicas, to 8,000. On [separate machines](where-the-time-goes.md) too, the failures follow the CPU time that the leader lacks.
