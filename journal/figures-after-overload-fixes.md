@@ -50,6 +50,24 @@ And the writes that succeed in the partition take twice as long. Neither cause i
 
 [overloaded-leader.md](overloaded-leader.md) shows what limits this run. The same partition on [separate machines](where-the-time-goes.md) is in another entry.
 
+## `benchmarks/scale-run 7203`, beside 0.3.0
+
+| | d1b5bbc | 444753f0 | Required |
+|---|---|---|---|
+| Time that the cores waited for their host, s | 79, 6, 1 | 42, 3, 1 | |
+| Calm: installed p50, ms | 492, 459, 449 | 116, 93, 83 | |
+| Storm: restored p99 of 23,400 paths, s | Not measurable | 14.6, 7.9, 8.0 | 8.5 |
+| Storm: installed p50, s | 1.7, 1.2, 0.8 | 2.4, 0.8, 0.7 | |
+| Storm: installed p99, s | 5.0, 3.8, 3.0 | 4.7, 3.7, 3.3 | 2.8 |
+| Of 1,000 sampled paths on flapping links, still there after 30 s | Not measurable | 449, 192, 24 | |
+| Partition: failed | 52%, 42%, 25% | 55%, 46%, 42% | 21% |
+| The 16 s after healing: failed | 40%, 16%, 5% | 43%, 31%, 15% | 4% |
+
+With this smaller spine, two of three runs meet the required restoration, and the writes in the storm match 0.3.0. **The partition is still worse than in 0.3.0, in every pair.**
+The newer `bench` saw no restoration at all in 0.3.0, whose own `bench` measured 8.5 s with another seed. I take that for an incompatibility with the old emulator, and did not trace it.
+
+## Checks
+
 One further run of 444753f0, with seed 7204 and `CHECK=true`, passed `check` and the final audit. Its restored p99 was 12.1 s for 20,000 paths; 56% failed in the partition, and 39% after it.
 The standard run of these commits has no such twin.
 
