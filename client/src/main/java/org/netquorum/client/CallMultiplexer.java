@@ -59,6 +59,12 @@ final class CallMultiplexer {
 
   private static final int UNRESPONSIVE_CHECK_COUNT = 7;
 
+  /** With this many calls in progress, a controller that is short of memory stops reading. */
+  private static final int BLOCKING_CALL_COUNT = 64;
+
+  /** Exceeds the 5 s in which a controller answers one of the calls that block its stream. */
+  private static final int BLOCKED_UNRESPONSIVE_CHECK_COUNT = 22;
+
   private static final int UNKNOWN_API_VERSION = -1;
 
   private final Channel channel;
@@ -176,7 +182,10 @@ final class CallMultiplexer {
   /** Ends a stream that leaves an empty batch unanswered. Call it when a probe was answered. */
   void cancelUnresponsiveStream() {
     eventLoop.execute(() -> {
-      if (stream != null && silentCheckCount >= UNRESPONSIVE_CHECK_COUNT) {
+      boolean mayBeBlocked = transmittedCalls.size() >= BLOCKING_CALL_COUNT;
+      int maxCheckCount =
+          mayBeBlocked ? BLOCKED_UNRESPONSIVE_CHECK_COUNT : UNRESPONSIVE_CHECK_COUNT;
+      if (stream != null && silentCheckCount >= maxCheckCount) {
         stream.cancel("the controller is unresponsive", null);
       }
     });

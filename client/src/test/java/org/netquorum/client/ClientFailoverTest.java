@@ -83,6 +83,20 @@ class ClientFailoverTest {
     assertTrue(streams.size() > 1);
   }
 
+  /** OUTAGE-822. A controller that is short of memory does not read the empty batch either. */
+  @Test
+  void streamThatIsBlockedByItsOwnCallsStays() throws Exception {
+    List<FakeCallStream> streams = openCallStream();
+    FakeCallStream stream = streams.getFirst();
+    stream.state = FakeCallStream.State.PAUSED;
+    controller.probes.drainPermits();
+    for (int count = 0; count < 100; count++) {
+      var _ = client.getReservationAsync(READ);
+    }
+    assertTrue(controller.probes.tryAcquire(3, 20, TimeUnit.SECONDS));
+    assertEquals(List.of(stream), streams);
+  }
+
   @Test
   void streamThatOnlyDelaysAResultStays() throws Exception {
     List<FakeCallStream> streams = openCallStream();
