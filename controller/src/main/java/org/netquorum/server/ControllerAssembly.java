@@ -468,6 +468,10 @@ public final class ControllerAssembly {
     return ownershipState;
   }
 
+  public Readiness getReadiness() {
+    return readiness;
+  }
+
   public ConsensusModule getLog() {
     return log;
   }

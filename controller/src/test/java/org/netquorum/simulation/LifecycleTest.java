@@ -91,6 +91,19 @@ class LifecycleTest {
   }
 
   @Test
+  void stalledMajorityIsNotReportedAsAPinnedQuorum() {
+    deployment.getHost(otherFollowerId).degradeDisk(600_000);
+    connectSwitch(leaderId);
+    advanceMillis(10_000);
+    deployment.getHost(followerId).killProcess();
+    ControllerHost leader = deployment.getHost(leaderId);
+    deployment.runUntil(20_000, "the leader is unready", () -> !leader.isReady());
+    assertEquals(
+        "stalled by members that do not store the log in time",
+        leader.getAssembly().getReadiness().getUnreadyCause());
+  }
+
+  @Test
   void drainIsRefusedIfADiskHangsWhileTheLogIsIdle() {
     hangDiskOfIdleLog();
     assertEquals(

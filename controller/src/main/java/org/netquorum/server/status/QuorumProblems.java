@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.LogAdministration;
 import org.netquorum.consensus.core.ConsensusModule;
 import org.netquorum.model.Member;
@@ -26,17 +27,28 @@ public final class QuorumProblems {
     this.areTokensCurrent = areTokensCurrent;
   }
 
-  /** The policy soon lowers an adaptive write quorum, but only an operator lowers a pinned one. */
-  boolean isReady() {
-    if (!log.isReady()
-        || !log.isMajorityReachable()
-        || !areTokensCurrent.getAsBoolean()
-        || isMajorityStalled()) {
-      return false;
+  /** Returns why this controller is not ready, or null if it is. */
+  @Nullable String findUnreadyCause() {
+    if (!log.isMajorityReachable() || (!log.isReady() && log.getLeaderId() == 0)) {
+      return "not ready";
     }
+    if (!log.isReady()) {
+      return log.isAdmissionStalled()
+          ? "stalled by the admission thread"
+          : "stalled by the local disk, network or CPU";
+    }
+    if (!areTokensCurrent.getAsBoolean()) {
+      return "stalled by tokens that are not current";
+    }
+    if (isMajorityStalled()) {
+      return "stalled by members that do not store the log in time";
+    }
+    // The policy soon lowers an adaptive write quorum, but only an operator lowers a pinned one.
     LogAdministration.QuorumSetting quorum =
         log.getAdministration().getQuorum(StateClass.RESERVATION);
-    return quorum.adaptive() || countWorkingMembers() >= quorum.size().write();
+    return quorum.adaptive() || countWorkingMembers() >= quorum.size().write()
+        ? null
+        : "stalled by the pinned write quorum";
   }
 
   /** A stalled member answers heartbeats, so it can keep a leader in office that cannot commit. */

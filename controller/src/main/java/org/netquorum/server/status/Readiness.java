@@ -1,5 +1,6 @@
 package org.netquorum.server.status;
 
+import org.jspecify.annotations.Nullable;
 import org.netquorum.consensus.ReplicatedLog;
 import org.netquorum.consensus.Timing;
 import org.netquorum.consensus.core.ConsensusModule;
@@ -15,7 +16,7 @@ public final class Readiness {
   private final Scheduler stateThread;
   private final ReservationStateMachine reservations;
   private volatile long updateNanos;
-  private volatile boolean ready;
+  private volatile @Nullable String unreadyCause = "not ready";
   private volatile boolean caughtUp;
 
   public Readiness(
@@ -26,20 +27,25 @@ public final class Readiness {
     this.reservations = reservations;
     this.stateThread = stateThread;
     updateNanos = stateThread.getNanos();
-    stateThread.repeat(50_000_000L, () -> update(log, quorum.isReady()));
+    stateThread.repeat(50_000_000L, () -> update(log, quorum.findUnreadyCause()));
     log.addListener(
         new ReplicatedLog.Listener() {
           @Override
           public void onProgress() {
             // A pinned quorum is checked by the timer, and not for each batch of entries.
-            update(log, ready ? log.isReady() : quorum.isReady());
+            update(log, unreadyCause == null && log.isReady() ? null : quorum.findUnreadyCause());
           }
         });
   }
 
   /** Is false while the state thread hangs, although that thread cannot report it. */
   public boolean isReady() {
-    return ready && stateThread.getNanos() - updateNanos < Timing.SHARED_STALL_TIMEOUT_NANOS;
+    return unreadyCause == null && stateThread.getNanos() - updateNanos < Timing.SHARED_STALL_TIMEOUT_NANOS;
+  }
+
+  /** Returns the cause that was logged when the controller became unready, or null if it is ready. */
+  public @Nullable String getUnreadyCause() {
+    return unreadyCause;
   }
 
   /** Returns whether the log has been ready since boot. */
@@ -47,7 +53,7 @@ public final class Readiness {
     return caughtUp;
   }
 
-  private void update(ConsensusModule log, boolean isReady) {
+  private void update(ConsensusModule log, @Nullable String cause) {
     updateNanos = stateThread.getNanos();
     if (reservations.mayHaveOpenNotices()) {
       return;
@@ -55,16 +61,9 @@ public final class Readiness {
     if (!caughtUp && log.isReady()) {
       caughtUp = true;
     }
-    if (isReady != ready) {
-      ready = isReady;
-      String localCause =
-          log.isAdmissionStalled() ? "the admission thread" : "the local disk, network or CPU";
-      String stallCause = log.isReady() ? "the pinned write quorum" : localCause;
-      String problem =
-          log.getLeaderId() == 0 || !log.isMajorityReachable()
-              ? "not ready"
-              : "stalled by " + stallCause;
-      LOG.info("{} at log index {}", ready ? "ready" : problem, log.getAppliedIndex());
+    if ((cause == null) != (unreadyCause == null)) {
+      unreadyCause = cause;
+      LOG.info("{} at log index {}", cause == null ? "ready" : cause, log.getAppliedIndex());
     }
   }
 }

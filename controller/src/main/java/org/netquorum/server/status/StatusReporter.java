@@ -102,7 +102,7 @@ public final class StatusReporter {
   }
 
   private ClusterStatus.Builder createStatus(boolean hasFreeDescriptors) {
-    boolean isServing = quorum.isReady();
+    boolean isServing = quorum.findUnreadyCause() == null;
     return ClusterStatus.newBuilder()
         .setClusterId(config.clusterId())
         .setController(Member.formatId(config.id()))
