@@ -7,7 +7,9 @@ import java.util.concurrent.locks.LockSupport;
 import org.netquorum.api.Drain;
 import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.ListDrainsResponse;
+import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumClient;
+import org.netquorum.client.NetquorumException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -15,6 +17,14 @@ import picocli.CommandLine.Parameters;
 /** The commands that drain links and switches for maintenance. */
 final class DrainCommands {
   private DrainCommands() {}
+
+  /** Returns the error for a failed poll, whose own reason would say that nothing was drained. */
+  static NetquorumException createWaitFailure(NetquorumException failure, String undoCommand) {
+    return new NetquorumException(
+        Reason.OUTCOME_UNKNOWN,
+        "the drain has started, but waiting for its end failed with %s: %s; repeat the command, or end the drain with \"%s\""
+            .formatted(failure.getReason(), failure.getMessage(), undoCommand));
+  }
 
   private static String formatElement(Drain drain) {
     return drain.getPort() == 0
@@ -90,7 +100,11 @@ final class DrainCommands {
               .flush();
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-        response = client.listDrains();
+        try {
+          response = client.listDrains();
+        } catch (NetquorumException failure) {
+          throw createWaitFailure(failure, "netquorum topology undrain");
+        }
       }
       return ListDrainsResponse.newBuilder().addDrains(findDrain(response)).build();
     }

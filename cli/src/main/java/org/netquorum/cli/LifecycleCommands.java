@@ -249,7 +249,15 @@ final class LifecycleCommands {
       DrainResponse previous = DrainResponse.getDefaultInstance();
       long deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
       while (System.nanoTime() - deadlineNanos < 0) {
-        DrainResponse response = callDrain(controller, deadlineNanos);
+        DrainResponse response;
+        try {
+          response = callDrain(controller, deadlineNanos);
+        } catch (NetquorumException failure) {
+          if (previous.equals(DrainResponse.getDefaultInstance())) {
+            throw failure;
+          }
+          throw DrainCommands.createWaitFailure(failure, "netquorum drain " + id + " --cancel");
+        }
         if (cancel || response.equals(DrainResponse.getDefaultInstance())) {
           return response;
         }

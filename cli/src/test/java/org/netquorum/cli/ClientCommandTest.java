@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,11 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Drain;
+import org.netquorum.api.DrainRequest;
+import org.netquorum.api.DrainResponse;
+import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.SetQuorumRequest;
+import org.netquorum.client.NetquorumException;
 import org.netquorum.server.api.ApiServer;
 
 @Timeout(60)
@@ -44,6 +51,7 @@ class ClientCommandTest {
   void resetServices() {
     services.requests.clear();
     services.hasQuorum = true;
+    services.replyOverride = _ -> null;
   }
 
   @AfterAll
@@ -93,6 +101,29 @@ class ClientCommandTest {
     assertEquals(
         "netquorum: OUTCOME_UNKNOWN: an earlier attempt may have taken effect; the last one failed with INVALID_ARGUMENT: injected failure\n",
         runCommand("drain c1 URL").error());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drain c1 URL", "topology drain a URL"})
+  void refusedPollOfAStartedDrainIsNoDefiniteRefusal(String line) {
+    var isStarted = new AtomicBoolean();
+    services.replyOverride =
+        request -> {
+          if (request instanceof GetStatusRequest) {
+            return null;
+          }
+          if (isStarted.getAndSet(true)) {
+            throw new NetquorumException(Reason.INVALID_ARGUMENT, "injected failure");
+          }
+          return request instanceof DrainRequest
+              ? DrainResponse.newBuilder().setOwnedSwitchCount(1).build()
+              : ListDrainsResponse.newBuilder()
+                  .addDrains(Drain.newBuilder().setSwitch("a").setRemainingCount(1))
+                  .build();
+        };
+    String error = runCommand(line).error();
+    assertTrue(error.contains("netquorum: OUTCOME_UNKNOWN: the drain has started"), error);
+    assertTrue(error.contains("INVALID_ARGUMENT: injected failure"), error);
   }
 
   @Test

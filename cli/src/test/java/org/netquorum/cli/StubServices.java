@@ -85,6 +85,9 @@ final class StubServices {
             bindMethod(
                 InventoryServiceGrpc.getListDrainsMethod(),
                 _ -> ListDrainsResponse.getDefaultInstance()),
+            bindMethod(
+                InventoryServiceGrpc.getStartDrainMethod(),
+                _ -> ListDrainsResponse.getDefaultInstance()),
             bindMethod(EventServiceGrpc.getListEventsMethod(), _ -> createEvents()),
             bindMethod(EventServiceGrpc.getGetHistoryMethod(), this::readHistory),
             bindMethod(
