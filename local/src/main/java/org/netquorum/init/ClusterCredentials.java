@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -52,6 +53,14 @@ final class ClusterCredentials {
   static CertificateAuthority readControllerAuthority(Path directory) throws IOException {
     return CertificateAuthority.read(
         directory.resolve(AUTHORITY_DIRECTORY).resolve(CONTROLLER_AUTHORITY));
+  }
+
+  static X509Certificate readControllerAuthorityCertificate(Path directory) throws IOException {
+    return PemFiles.readCertificates(
+        directory
+            .resolve(AUTHORITY_DIRECTORY)
+            .resolve(CONTROLLER_AUTHORITY)
+            .resolve(PemFiles.CERTIFICATE))[0];
   }
 
   static CertificateAuthority readSwitchAuthority(Path directory) throws IOException {

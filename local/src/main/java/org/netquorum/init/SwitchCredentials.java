@@ -70,6 +70,15 @@ public final class SwitchCredentials {
       throw new InvalidFileException(
           certificateFile, "is the certificate of an authority, not of a switch");
     }
+    X509Certificate controllerAuthority =
+        ClusterCredentials.readControllerAuthorityCertificate(directory);
+    if (certificate
+        .getIssuerX500Principal()
+        .equals(controllerAuthority.getSubjectX500Principal())) {
+      throw new InvalidFileException(
+          certificateFile,
+          "is the certificate of a controller, not of a switch; run \"netquorum revoke-controller\"");
+    }
     return DirectoryLock.runLocked(
         directory, () -> addRevocation(directory, SwitchCertificates.hashKey(certificate)));
   }

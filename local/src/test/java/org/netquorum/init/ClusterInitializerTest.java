@@ -153,6 +153,20 @@ class ClusterInitializerTest {
   }
 
   @Test
+  void certificateOfAControllerIsNotRevokedAsASwitch() throws IOException {
+    Path certificateFile =
+        ClusterInitializer.initialize(directory, MEMBERS, true)
+            .getFirst()
+            .resolveSibling("certificate.pem");
+    String message =
+        assertThrows(
+                IOException.class,
+                () -> SwitchCredentials.revokeCertificate(directory, certificateFile))
+            .getMessage();
+    assertTrue(message.contains("revoke-controller"), message);
+  }
+
+  @Test
   void concurrentRevocationsAndAdditionsAreAllKept() throws Exception {
     int count = 8;
     List<Member> members = MEMBERS;

@@ -105,6 +105,10 @@ final class InventoryAttributes {
           field,
           "is a list in brackets; state only its elements, with commas, as in a,b or 10:1000,11:1000");
     }
+    if (field.value().contains(";")) {
+      throw element.createValueException(
+          field, "has a semicolon; separate the elements with commas, or use a list in JSON");
+    }
     return Arrays.stream(field.value().split(","))
         .map(String::strip)
         .filter(text -> !text.isEmpty() && !text.equals(EMPTY_LIST))

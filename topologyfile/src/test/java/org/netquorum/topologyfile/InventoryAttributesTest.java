@@ -152,6 +152,7 @@ class InventoryAttributesTest {
           access_ports [ port 5 ] access_ports [ port 6 capacity_mbps 2 ] | `` | needs port and capacity_mbps
           access_ports [ capacity_mbps 1 ] access_ports [ capacity_mbps 2 port 6 ] | `` | needs port and capacity_mbps
           `` | risk_groups '[x, y]' | is a list in brackets
+          `` | risk_groups 'x;y' | has a semicolon
           `` | risk_group 'x' | state it as risk_groups
           """)
   void invalidGmlValueIsRefused(

@@ -40,10 +40,13 @@ public final class Readiness {
 
   /** Is false while the state thread hangs, although that thread cannot report it. */
   public boolean isReady() {
-    return unreadyCause == null && stateThread.getNanos() - updateNanos < Timing.SHARED_STALL_TIMEOUT_NANOS;
+    return unreadyCause == null
+        && stateThread.getNanos() - updateNanos < Timing.SHARED_STALL_TIMEOUT_NANOS;
   }
 
-  /** Returns the cause that was logged when the controller became unready, or null if it is ready. */
+  /**
+   * Returns the cause that was logged when the controller became unready, or null if it is ready.
+   */
   public @Nullable String getUnreadyCause() {
     return unreadyCause;
   }
