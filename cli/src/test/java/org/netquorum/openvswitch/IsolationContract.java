@@ -50,7 +50,9 @@ abstract class IsolationContract extends ServiceContract {
           () -> client.deleteTenant(DeleteTenantRequest.newBuilder().setName("other").build()));
       waitUntil(
           () -> network.listFlows("s1"),
-          rules -> rules.size() == 3 && countMatching(rules, "metadata=0/0x8000") == 2);
+          rules -> rules.size() == 3
+                  && countMatching(rules, "metadata=0/0x8000") == 1
+                  && countMatching(rules, "metadata=0/0xc000") == 1);
       stopAndAssertDelivered("h2", stream);
     }
     // The reply follows a revalidation, which also covers the changes above.
@@ -63,6 +65,17 @@ abstract class IsolationContract extends ServiceContract {
       waitUntil(() -> countPackets("s1", "table=0,priority=39900"), count -> count >= 10);
     }
     assertEquals(0, countPackets("s1", "table=0,priority=40001"));
+
+    // The packets of h4 now arrive at the source of this reservation on a link.
+    client.reserve(
+        createRequest("neighbor", 1)
+            .setSource("s2")
+            .setMatch(portless.toBuilder().setEgressPort(H3_PORT))
+            .build());
+    addForeignRule("s2", "table=100,metadata=0,actions=in_port");
+    addForeignRule("s1", "table=100,priority=40001,in_port=1,actions=output:" + DiamondNetwork.H1_PORT);
+    addForeignRuleAndPurgeCache("table=100,priority=40000,in_port=%d,actions=output:1".formatted(H4_PORT));
+    assertDeliveredFromH4("h1", createFrame(VLAN_7));
   }
 
   /** Regression test of SECURITY-615 and of the BFD address of SECURITY-616. */

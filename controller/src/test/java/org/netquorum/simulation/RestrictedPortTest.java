@@ -9,6 +9,7 @@ import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ListLinksRequest;
+import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.Tenant;
@@ -18,6 +19,8 @@ import org.netquorum.southbound.openflow.Pipeline;
 
 /** Regression tests of SECURITY-611, from a tenant's endpoints to the rules and their bookings. */
 class RestrictedPortTest extends ThreeRouteFixture {
+  private static final int LINK_COUNT = 3;
+
   @Test
   void portsAreBookedAndHoldRulesWhileAReservationNamesNoPort() {
     startCluster();
@@ -30,6 +33,26 @@ class RestrictedPortTest extends ThreeRouteFixture {
     putTenant(10);
     assertEquals(bookedCount + 2, countBookedRules());
     assertEquals(1, countPortRules());
+    call(ReservationServiceGrpc.getReleaseMethod(), ReleaseRequest.newBuilder().setId("r").build());
+    deployment.getEvents().runFor(3000);
+    assertEquals(bookedCount, countBookedRules());
+    assertEquals(0, countPortRules());
+  }
+
+  @Test
+  void linksAreBookedWhileAnIpv4MatchNamesNoPortAndATenantHasAnEndpoint() {
+    startCluster();
+    int bookedCount = countBookedRules();
+    reserve(createRequest("r", 1, 9000).toBuilder().setMatch(Match.newBuilder().setVlan(7)).build());
+    assertEquals(bookedCount + 1, countBookedRules());
+
+    Tenant.Builder tenant = Tenant.newBuilder().setName("red");
+    tenant.addEndpointsBuilder().setSwitch("b");
+    call(TenantServiceGrpc.getPutTenantMethod(), tenant.build());
+    deployment.getEvents().runFor(3000);
+    assertEquals(bookedCount + 1 + LINK_COUNT, countBookedRules());
+    assertEquals(LINK_COUNT, countPortRules());
+
     call(ReservationServiceGrpc.getReleaseMethod(), ReleaseRequest.newBuilder().setId("r").build());
     deployment.getEvents().runFor(3000);
     assertEquals(bookedCount, countBookedRules());

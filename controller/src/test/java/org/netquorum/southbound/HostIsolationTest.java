@@ -3,7 +3,6 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,7 @@ class HostIsolationTest {
     fixture.deactivate(slot, Phase.RELEASED);
     fixture.events.runFor(3000);
     assertEquals(List.of(), source.listRules());
-    assertEquals(0, countPortRules());
+    assertEquals(0, countPortRules(source));
   }
 
   @ParameterizedTest
@@ -99,7 +98,7 @@ class HostIsolationTest {
     int slot = reservePortless(/* isLabeled= */ true);
     fixture.events.runFor(2000);
     assertTrue(isForwarded(slot, RESTRICTED_PORT));
-    assertEquals(0, countPortRules());
+    assertEquals(0, countPortRules(source));
   }
 
   @Test
@@ -121,28 +120,58 @@ class HostIsolationTest {
   }
 
   @Test
-  void foreignRuleForwardsARestrictedPortIntoAReservationOfTheNeighbor() {
+  void foreignRuleForwardsNoHostIntoAReservationOfTheNeighbor() {
     FakeSwitch neighbor = fixture.getSwitch(1);
     neighbor.dialect = Dialect.OPEN_VSWITCH;
     neighbor.restart();
     restartAsOpenVSwitch();
-    source.restrictedPorts = OTHER_TENANT;
-    // With a portless reservation, the source has the rule that marks the restricted port.
-    reservePortless(/* isLabeled= */ true);
-    fixture.reserve(new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 1, 2);
-    fixture.events.runFor(2000);
-    assertEquals(1, countPortRules());
-    assertEquals("switch 2 port 10", traceIpv4Packet(1, OPEN_PORT));
-    assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT));
-
     Instruction outputToNeighbor = new Instruction.ApplyActions(new Action.Output(2));
     source.foreignRules.add(
         new FlowRule(/* table= */ 100, 1, FlowMatch.ANY, 0, List.of(outputToNeighbor), 0, 0, 0));
+    int slot = fixture.reserve(new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 1, 2);
     fixture.events.runFor(2000);
-    expectFailure(
-        "SECURITY-611",
-        "but was: <switch 2 port 10>",
-        () -> assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT)));
+    assertEquals("switch 2 port 10", traceIpv4Packet(0, RESTRICTED_PORT));
+
+    neighbor.commandListener = () -> assertEquals("switch 2 port 10", traceIpv4Packet(1, OPEN_PORT));
+    source.restrictedPorts = OTHER_TENANT;
+    neighbor.restrictedPorts = RestrictedPorts.LINKS_ONLY;
+    fixture.events.runFor(2000);
+    assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT));
+    assertEquals(1, neighbor.listRules().size());
+
+    neighbor.commandListener = () -> {};
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(3000);
+    assertEquals(0, countPortRules(neighbor));
+  }
+
+  /** The reservation is older than the endpoints of its tenant. */
+  @Test
+  void ruleThatExcludesTheLinksKeepsItsTenantsPortUntilAnotherTenantHasOne() {
+    restartAsOpenVSwitch();
+    int linkPort = fixture.inventory.getSourcePort(fixture.inventory.getOutgoingLinks(0)[0]);
+    source.restrictedPorts =
+        new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of(Grant.DEFAULT_TENANT)));
+    int slot = reservePortless(/* isLabeled= */ false);
+    for (int millis = 0; millis < 2000; millis++) {
+      assertFalse(isForwarded(slot, linkPort));
+      fixture.events.runFor(1);
+    }
+    assertTrue(isForwarded(slot, RESTRICTED_PORT));
+
+    int listingCount = source.listingCount;
+    source.commandListener =
+        () -> assertTrue(isForwarded(slot, OPEN_PORT) && !isForwarded(slot, linkPort));
+    source.restrictedPorts = OTHER_TENANT;
+    fixture.events.runFor(3000);
+    assertFalse(isForwarded(slot, RESTRICTED_PORT));
+    assertEquals(1, source.listRules().size());
+    assertEquals(listingCount, source.listingCount);
+
+    int commandCount = source.executed.size();
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(3000);
+    assertEquals(commandCount, source.executed.size());
   }
 
   @Test
@@ -156,7 +185,7 @@ class HostIsolationTest {
     fixture.clusterVersion = VersionRange.SECOND_VERSION;
     fixture.events.runFor(3000);
     assertFalse(holdsAnyHostFilter());
-    assertEquals(0, countPortRules());
+    assertEquals(0, countPortRules(source));
     assertTrue(isForwarded(slot, OPEN_PORT));
 
     source.exceedsDeclaredRuleLimit = false;
@@ -214,8 +243,8 @@ class HostIsolationTest {
         .anyMatch(source.tables.listAllRules()::contains);
   }
 
-  private long countPortRules() {
-    return source.tables.listAllRules().stream()
+  private static long countPortRules(FakeSwitch target) {
+    return target.tables.listAllRules().stream()
         .mapToInt(FlowRule::priority)
         .filter(priority -> priority == Pipeline.RESTRICTED_PORT_PRIORITY)
         .count();

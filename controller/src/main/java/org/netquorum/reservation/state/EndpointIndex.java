@@ -79,8 +79,9 @@ final class EndpointIndex {
     return wholeSwitches.isEmpty() && portsBySwitch.isEmpty();
   }
 
+  /** Requires an index that is not empty, for {@link RestrictedPorts#includesLinks}. */
   RestrictedPorts getRestrictedPorts(String switchId) {
-    return portsBySwitch.getOrDefault(switchId, RestrictedPorts.NONE);
+    return portsBySwitch.getOrDefault(switchId, RestrictedPorts.LINKS_ONLY);
   }
 
   /** Returns whether a tenant lists {@code port}, or any part of a {@code WHOLE_SWITCH}. */

@@ -44,7 +44,7 @@ final class EndpointNeeds {
     if (direction.match() == null || direction.match().inPort() == 0) {
       entryCounts.merge(
           new TableKey(direction.source(), TableKind.RULES),
-          bookings.getTables().countUnbookedPortRules(direction.source()),
+          bookings.getTables().countUnbookedPortRules(direction.source(), direction.match() != null),
           Integer::sum);
     }
     addEntry(direction.source(), TableKind.METERS);

@@ -40,7 +40,10 @@ public final class TableBookings {
   /** The ingress rules that name no port. While there is one, each restricted port has a rule. */
   private static final int PORTLESS = 3;
 
-  private static final int FIELD_COUNT = 4;
+  /** Those of them that match IPv4. While there is one, each restricted link has a rule. */
+  private static final int PORTLESS_IPV4 = 4;
+
+  private static final int FIELD_COUNT = 5;
 
   private final Inventory inventory;
   private final int[] values;
@@ -71,7 +74,15 @@ public final class TableBookings {
     return values[getOffset(switchIndex, kind) + BOOKED]
         + kind.countStaticEntries(inventory, switchIndex)
         + (values[getOffset(switchIndex, kind) + PORTLESS] > 0
-            ? getRestrictedPorts(switchIndex).getCount()
+            ? countPortRules(switchIndex, values[getOffset(switchIndex, kind) + PORTLESS_IPV4] > 0)
+            : 0);
+  }
+
+  private int countPortRules(int switchIndex, boolean hasIpv4Match) {
+    RestrictedPorts ports = getRestrictedPorts(switchIndex);
+    return ports.getCount()
+        + (hasIpv4Match && ports.includesLinks()
+            ? inventory.getOutgoingLinks(switchIndex).length
             : 0);
   }
 
@@ -84,10 +95,11 @@ public final class TableBookings {
   }
 
   /** Returns the rules of restricted ports that a further ingress without a port would book. */
-  int countUnbookedPortRules(int switchIndex) {
-    return values[getOffset(switchIndex, TableKind.RULES) + PORTLESS] > 0
-        ? 0
-        : getRestrictedPorts(switchIndex).getCount();
+  int countUnbookedPortRules(int switchIndex, boolean isIpv4Match) {
+    int offset = getOffset(switchIndex, TableKind.RULES);
+    boolean hasIpv4Match = values[offset + PORTLESS_IPV4] > 0;
+    return countPortRules(switchIndex, hasIpv4Match || isIpv4Match)
+        - (values[offset + PORTLESS] > 0 ? countPortRules(switchIndex, hasIpv4Match) : 0);
   }
 
   /** Only static rules can cause that. */
@@ -227,6 +239,7 @@ public final class TableBookings {
       addEntries(ingress, TableKind.METERS, sign, isReleased);
       if (!record.hasMatch() || record.getInPort() == 0) {
         values[getOffset(ingress, TableKind.RULES) + PORTLESS] += sign;
+        values[getOffset(ingress, TableKind.RULES) + PORTLESS_IPV4] += record.hasMatch() ? sign : 0;
       }
       LegRole standby = role.getPartner();
       if (record.getPathCount() > 1

@@ -16,9 +16,19 @@ public final class IsolationRules {
   private static final long BFD_ADDRESS = 0x0023_2000_0001L;
 
   /** The bit of the metadata that marks a packet from a restricted port. */
-  private static final long RESTRICTED_FLAG = 1L << 47;
+  public static final long PORT_FLAG = 1L << 47;
 
-  static final MatchField UNRESTRICTED = MatchField.ofMetadata(0, RESTRICTED_FLAG);
+  /** The bit that marks an IPv4 packet from a link. */
+  public static final long LINK_FLAG = 1L << 46;
+
+  private static final long ALL_FLAGS = PORT_FLAG | LINK_FLAG;
+
+  static final MatchField UNRESTRICTED = MatchField.ofMetadata(0, PORT_FLAG);
+  private static final MatchField NOT_FROM_LINK = MatchField.ofMetadata(0, LINK_FLAG);
+
+  /** The fields with which the rule of a reservation excludes the packets that have a flag. */
+  static final List<MatchField> EXCLUSION_FIELDS =
+      List.of(UNRESTRICTED, NOT_FROM_LINK, MatchField.ofMetadata(0, ALL_FLAGS));
 
   private IsolationRules() {}
 
@@ -59,12 +69,27 @@ public final class IsolationRules {
     return Pipeline.createOwnRule(
         new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY, match.withInPort(port)),
         0,
-        canResubmit
-            ? List.of(
-                new Instruction.ApplyActions(
-                    new Action.SetField(MatchField.ofMetadata(RESTRICTED_FLAG, -1)),
-                    NiciraActions.createResubmit(0)))
-            : List.of());
+        canResubmit ? createResubmission(PORT_FLAG) : List.of());
+  }
+
+  /**
+   * Creates the corresponding rule of Open vSwitch for the IPv4 packets of the link on {@code
+   * port}. It sets both flags: a restricted port that becomes a link has both rules for a moment,
+   * and they would otherwise resubmit to each other.
+   */
+  public static FlowRule createLinkRule(int port) {
+    FlowMatch match = FlowMatch.ANY.withEthType(ETH_TYPE_IPV4).withField(NOT_FROM_LINK);
+    return Pipeline.createOwnRule(
+        new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY, match.withInPort(port)),
+        0,
+        createResubmission(ALL_FLAGS));
+  }
+
+  private static List<Instruction> createResubmission(long flags) {
+    return List.of(
+        new Instruction.ApplyActions(
+            new Action.SetField(MatchField.ofMetadata(flags, -1)),
+            NiciraActions.createResubmit(0)));
   }
 
   static boolean isFilterOrPortRule(FlowRule rule) {
@@ -74,24 +99,32 @@ public final class IsolationRules {
             || rule.priority() == Pipeline.RESTRICTED_PORT_PRIORITY);
   }
 
-  /** Creates the handoff rule of a switch with port rules, which removes their mark. */
+  /** Creates the handoff rule of a switch with port or link rules, which clears their flags. */
   public static FlowRule createHandoffRule(Pipeline pipeline) {
     return pipeline
         .createHandoffRule()
         .withInstructions(
             List.of(
-                new Instruction.WriteMetadata(0, RESTRICTED_FLAG),
+                new Instruction.WriteMetadata(0, ALL_FLAGS),
                 new Instruction.GotoTable(pipeline.handoffTable())));
   }
 
-  /** Returns the key for {@code match}, which names no port, without the restricted ports. */
-  public static FlowKey getRestrictedKey(FlowMatch match) {
+  /** Returns the key for {@code match} without the packets that have one of {@code flags}. */
+  public static FlowKey getRestrictedKey(FlowMatch match, long flags) {
     FlowKey key = Pipeline.getKey(match);
-    return new FlowKey(key.table(), key.priority(), key.match().withField(UNRESTRICTED));
+    return flags == 0
+        ? key
+        : new FlowKey(
+            key.table(), key.priority(), key.match().withField(MatchField.ofMetadata(0, flags)));
   }
 
-  /** {@code key} must be that of a reservation's rule. */
-  public static boolean isRestrictedKey(FlowKey key) {
-    return key.match().otherFields().contains(UNRESTRICTED);
+  /** Returns the flags of {@link #getRestrictedKey} in the {@code key} of a reservation's rule. */
+  public static long getExcludedFlags(FlowKey key) {
+    for (MatchField field : key.match().otherFields()) {
+      if (field.getExactHeader() == WireFormat.OXM_METADATA) {
+        return field.getMask();
+      }
+    }
+    return 0;
   }
 }

@@ -21,7 +21,7 @@ import org.netquorum.model.VersionRange;
  * 61000-61001  Ethernet selectors
  * 60000-60999  link probes
  * 50000        label stacks from links, to the pop table
- * 45000        restricted ports
+ * 45000        restricted ports and links
  * 40002        the host filter of the BFD address
  * 40001        binding-label rules
  * 40000        per-hop rules
@@ -143,7 +143,7 @@ public record Pipeline(Dialect dialect, int handoffTable) {
         && key.match().isReservationMatch()
         && (key.equals(getKey(getReservationMatch(key)))
             || key.equals(getLegacyKey(key))
-            || key.equals(IsolationRules.getRestrictedKey(getReservationMatch(key))));
+            || key.equals(IsolationRules.getRestrictedKey(getReservationMatch(key), IsolationRules.getExcludedFlags(key))));
   }
 
   /** Creates a permanent rule with netquorum's cookie, whose removal the switch reports. */

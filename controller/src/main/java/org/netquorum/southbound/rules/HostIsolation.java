@@ -24,6 +24,7 @@ import org.netquorum.southbound.openflow.Pipeline;
  */
 final class HostIsolation {
   private static final List<FlowRule> HOST_FILTERS = IsolationRules.createHostFilters();
+  private static final long[] FLAGS = {IsolationRules.PORT_FLAG, IsolationRules.LINK_FLAG};
 
   private final RuleTable table;
   private final int switchIndex;
@@ -33,10 +34,12 @@ final class HostIsolation {
   private int clusterVersion;
   private RestrictedPorts ports = RestrictedPorts.NONE;
   private boolean exceedsLimit;
-  private boolean needsPortRules;
 
-  /** Whether {@code needsPortRules} may be outdated. */
-  private boolean areRecordsChanged;
+  /** The union of {@link #getExcludedFlags} over all records. */
+  private long requiredFlags;
+
+  /** The bits of {@code requiredFlags} that may be outdated. */
+  private long outdatedFlags;
 
   /** Whether an installed rule waits for a free entry, in which it gets its restricted key. */
   private boolean isConversionDeferred;
@@ -56,37 +59,43 @@ final class HostIsolation {
             ? state.getRestrictedPorts(switchIndex)
             : RestrictedPorts.NONE;
     boolean areFormsChanged = nextVersion != clusterVersion || !nextPorts.equals(ports);
-    boolean neededPortRules = needsPortRules;
+    long previousFlags = requiredFlags;
     boolean exceededLimit = exceedsLimit;
     clusterVersion = nextVersion;
     ports = nextPorts;
     exceedsLimit = state.exceedsDeclaredRuleLimit(switchIndex);
-    if (areFormsChanged || areRecordsChanged) {
-      areRecordsChanged = false;
-      needsPortRules =
-          ports.getCount() > 0
-              && ingresses.stream().anyMatch(entry -> entry.hasRecord(this::isRestricted));
+    for (long flag : FLAGS) {
+      if (areFormsChanged || (outdatedFlags & flag) != 0) {
+        requiredFlags = isFlagExcluded(ingresses, flag) ? requiredFlags | flag : requiredFlags & ~flag;
+      }
     }
+    outdatedFlags = 0;
     if (enqueuesEntries && (areFormsChanged || (isConversionDeferred && hasFreeEntry()))) {
       isConversionDeferred = false;
       ingresses.stream()
           .filter(entry -> entry.getMatch().isEthernet() || entry.hasRecord(this::isRestricted))
           .forEach(table::enqueue);
     }
-    return areFormsChanged || needsPortRules != neededPortRules || exceedsLimit != exceededLimit;
+    return areFormsChanged || requiredFlags != previousFlags || exceedsLimit != exceededLimit;
+  }
+
+  private boolean isFlagExcluded(Collection<IngressEntry> ingresses, long flag) {
+    return !ports.equals(RestrictedPorts.NONE)
+        && ingresses.stream()
+            .anyMatch(entry -> entry.hasRecord(record -> (getExcludedFlags(record) & flag) != 0));
   }
 
   /** Returns whether the new or changed {@code record} may need rules that are not desired yet. */
   boolean onRecordPut(ReservationRecord record) {
-    if (!isPortless(record) || state.getRestrictedPorts(switchIndex).getCount() == 0) {
+    if (!isPortless(record) || state.getRestrictedPorts(switchIndex).equals(RestrictedPorts.NONE)) {
       return false;
     }
-    areRecordsChanged |= !needsPortRules && isRestricted(record);
+    outdatedFlags |= getExcludedFlags(record) & ~requiredFlags;
     return true;
   }
 
   void onRecordRemoved(ReservationRecord record) {
-    areRecordsChanged |= isRestricted(record);
+    outdatedFlags |= getExcludedFlags(record);
   }
 
   int getClusterVersion() {
@@ -98,11 +107,25 @@ final class HostIsolation {
     return match == null || match.inPort() == 0;
   }
 
-  /** Returns whether {@code record} must not take the packets of the restricted ports. */
+  /** Returns whether {@code record} must not take the packets of some ports. */
   boolean isRestricted(ReservationRecord record) {
-    return ports.getCount() > 0
-        && isPortless(record)
-        && ports.excludesTenant(record.demand().options().tenant());
+    return getExcludedFlags(record) != 0;
+  }
+
+  /** A binding label needs no link rules, since the neighbor drops the labels of its hosts. */
+  private long getExcludedFlags(ReservationRecord record) {
+    if (!isPortless(record)) {
+      return 0;
+    }
+    boolean excludesPorts =
+        ports.getCount() > 0 && ports.excludesTenant(record.demand().options().tenant());
+    boolean excludesLinks = ports.includesLinks() && record.demand().match() != null && isOpenVSwitch();
+    return (excludesPorts ? IsolationRules.PORT_FLAG : 0)
+        | (excludesLinks ? IsolationRules.LINK_FLAG : 0);
+  }
+
+  private boolean isOpenVSwitch() {
+    return table.getPipeline().dialect() == Dialect.OPEN_VSWITCH;
   }
 
   /** Returns whether the switch may hold a rule that an earlier version did not book. */
@@ -116,24 +139,29 @@ final class HostIsolation {
   void addStaticRules(List<FlowRule> rules) {
     Pipeline pipeline = table.getPipeline();
     Inventory inventory = table.getContext().inventory().get();
-    boolean isOpenVSwitch = pipeline.dialect() == Dialect.OPEN_VSWITCH;
+    boolean isOpenVSwitch = isOpenVSwitch();
     List<FlowRule> added = new ArrayList<>(isOpenVSwitch ? HOST_FILTERS : List.of());
     if (isOpenVSwitch && !isFragmentModeRequested && permitsRule(/* isInstalled= */ true)) {
       // The filter of BFD would miss a first fragment, which the session of a link accepts.
       isFragmentModeRequested = true;
       channel.enableFragmentPorts();
     }
-    if (needsPortRules) {
+    if ((requiredFlags & IsolationRules.PORT_FLAG) != 0) {
       ports.tenantsByPort().keySet().stream()
           .filter(port -> !isOpenVSwitch || TrafficMatch.isPortablePort(port))
           .filter(port -> inventory.findLink(switchIndex, port) < 0)
           .sorted()
           .forEach(port -> added.add(IsolationRules.createPortRule(pipeline.dialect(), port)));
-      if (isOpenVSwitch) {
-        FlowRule handoff = pipeline.createHandoffRule();
-        rules.replaceAll(
-            rule -> rule.equals(handoff) ? IsolationRules.createHandoffRule(pipeline) : rule);
+    }
+    if ((requiredFlags & IsolationRules.LINK_FLAG) != 0) {
+      for (int link : inventory.getOutgoingLinks(switchIndex)) {
+        added.add(IsolationRules.createLinkRule(inventory.getSourcePort(link)));
       }
+    }
+    if (isOpenVSwitch && requiredFlags != 0) {
+      FlowRule handoff = pipeline.createHandoffRule();
+      rules.replaceAll(
+          rule -> rule.equals(handoff) ? IsolationRules.createHandoffRule(pipeline) : rule);
     }
     added.stream()
         .filter(rule -> permitsRule(exceedsLimit && table.isKnownRule(rule.getKey())))
@@ -153,17 +181,18 @@ final class HostIsolation {
       return new DesiredState(convertAddress(rule), desired.meter(), convertAddress(fallback));
     }
     FlowRule installed = entry.getInstalledRule();
-    boolean hasRestrictedKey =
-        installed != null && IsolationRules.isRestrictedKey(installed.getKey());
-    if (!hasRestrictedKey
-        && (record == null
-            || !isRestricted(record)
-            || table.getPipeline().dialect() != Dialect.OPEN_VSWITCH)) {
+    long installedFlags = installed == null ? 0 : IsolationRules.getExcludedFlags(installed.getKey());
+    long flags = installedFlags | (record != null && isOpenVSwitch() ? getExcludedFlags(record) : 0);
+    if (flags != installedFlags && installed != null && !hasFreeEntry()) {
+      isConversionDeferred = true;
+      flags = installedFlags;
+    }
+    if (flags == 0) {
       return desired;
     }
-    if (!hasRestrictedKey && installed != null && !hasFreeEntry()) {
-      isConversionDeferred = true;
-      return desired;
+    if (installed != null && installedFlags != 0) {
+      rule = replaceKey(rule, installed.getKey());
+      fallback = replaceKey(fallback, installed.getKey());
     }
     // The other key needs a free entry, which a move or a drop rule must not wait for.
     boolean changesInPlace =
@@ -172,7 +201,7 @@ final class HostIsolation {
             && hasSameKey(rule, installed)
             && !rule.equals(installed)
             && (rule.isDropRule() || rule.cookie() == installed.cookie());
-    FlowKey key = IsolationRules.getRestrictedKey(entry.getMatch());
+    FlowKey key = IsolationRules.getRestrictedKey(entry.getMatch(), flags);
     return new DesiredState(
         changesInPlace ? rule : replaceKey(rule, key),
         desired.meter(),

@@ -189,8 +189,9 @@ final class IngressEntry extends RuleEntry {
         && FlowRule.createCookie(record.createdRevision()) == cookie
         && key.priority() == match.getPriority()
         && (installedRule == null
-            || !IsolationRules.isRestrictedKey(installedRule.getKey())
-            || IsolationRules.isRestrictedKey(key));
+            || (IsolationRules.getExcludedFlags(installedRule.getKey())
+                    & ~IsolationRules.getExcludedFlags(key))
+                == 0);
   }
 
   @Override
@@ -546,7 +547,7 @@ final class IngressEntry extends RuleEntry {
     super.onSucceeded(change);
     if (change.command() instanceof AddRule(FlowRule rule)
         && !IngressState.hasLegacyPriority(rule)
-        && !IsolationRules.isRestrictedKey(rule.getKey())
+        && IsolationRules.getExcludedFlags(rule.getKey()) == 0
         && !match.isEthernet()) {
       convertedRule = rule;
     }
