@@ -50,7 +50,8 @@ abstract class IsolationContract extends ServiceContract {
           () -> client.deleteTenant(DeleteTenantRequest.newBuilder().setName("other").build()));
       waitUntil(
           () -> network.listFlows("s1"),
-          rules -> rules.size() == 3
+          rules ->
+              rules.size() == 3
                   && countMatching(rules, "metadata=0/0x8000") == 1
                   && countMatching(rules, "metadata=0/0xc000") == 1);
       stopAndAssertDelivered("h2", stream);
@@ -73,8 +74,10 @@ abstract class IsolationContract extends ServiceContract {
             .setMatch(portless.toBuilder().setEgressPort(H3_PORT))
             .build());
     addForeignRule("s2", "table=100,metadata=0,actions=in_port");
-    addForeignRule("s1", "table=100,priority=40001,in_port=1,actions=output:" + DiamondNetwork.H1_PORT);
-    addForeignRuleAndPurgeCache("table=100,priority=40000,in_port=%d,actions=output:1".formatted(H4_PORT));
+    addForeignRule(
+        "s1", "table=100,priority=40001,in_port=1,actions=output:" + DiamondNetwork.H1_PORT);
+    addForeignRuleAndPurgeCache(
+        "table=100,priority=40000,in_port=%d,actions=output:1".formatted(H4_PORT));
     assertDeliveredFromH4("h1", createFrame(VLAN_7));
   }
 

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.api.LinkStatus.Verification.MISCABLED;
 import static org.netquorum.api.LinkStatus.Verification.SUSPECT;
 import static org.netquorum.api.LinkStatus.Verification.VERIFIED;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -146,18 +145,17 @@ class LinkProbeTest {
     assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
   }
 
+  /** LOSS-640. */
   @Test
-  void largestMtuThatIsLoweredWithoutACarrierLossIsNotMeasured() {
+  void pathGetsOneLabelOnceTheLargestMtuIsLoweredWithoutACarrierLoss() {
     cabling.setMtu(new PortId(0, 1), 9300);
     startVerifiedNetwork();
     deployment.getEvents().runFor(10_000);
+    Reservation reservation = reservePath(100_000);
+    assertEquals(3, dataPlane.tracePacket(reservation).pathRules().size());
     cabling.setMtu(new PortId(0, 1), 9004);
-    deployment.getEvents().runFor(2 * PERIOD_MILLIS);
-    PacketTrace trace = dataPlane.tracePacket(reservePath(100_000));
-    expectFailure(
-        "LOSS-640",
-        "expected: <2> but was: <3>",
-        () -> assertEquals(2, trace.pathRules().size(), "rules of a path with one label"));
+    deployment.getEvents().runFor(220_000);
+    assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
   }
 
   /** WRONG-641. */

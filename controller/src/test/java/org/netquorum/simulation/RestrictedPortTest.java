@@ -43,7 +43,8 @@ class RestrictedPortTest extends ThreeRouteFixture {
   void linksAreBookedWhileAnIpv4MatchNamesNoPortAndATenantHasAnEndpoint() {
     startCluster();
     int bookedCount = countBookedRules();
-    reserve(createRequest("r", 1, 9000).toBuilder().setMatch(Match.newBuilder().setVlan(7)).build());
+    reserve(
+        createRequest("r", 1, 9000).toBuilder().setMatch(Match.newBuilder().setVlan(7)).build());
     assertEquals(bookedCount + 1, countBookedRules());
 
     Tenant.Builder tenant = Tenant.newBuilder().setName("red");

@@ -132,7 +132,8 @@ class HostIsolationTest {
     fixture.events.runFor(2000);
     assertEquals("switch 2 port 10", traceIpv4Packet(0, RESTRICTED_PORT));
 
-    neighbor.commandListener = () -> assertEquals("switch 2 port 10", traceIpv4Packet(1, OPEN_PORT));
+    neighbor.commandListener =
+        () -> assertEquals("switch 2 port 10", traceIpv4Packet(1, OPEN_PORT));
     source.restrictedPorts = OTHER_TENANT;
     neighbor.restrictedPorts = RestrictedPorts.LINKS_ONLY;
     fixture.events.runFor(2000);

@@ -44,7 +44,9 @@ final class EndpointNeeds {
     if (direction.match() == null || direction.match().inPort() == 0) {
       entryCounts.merge(
           new TableKey(direction.source(), TableKind.RULES),
-          bookings.getTables().countUnbookedPortRules(direction.source(), direction.match() != null),
+          bookings
+              .getTables()
+              .countUnbookedPortRules(direction.source(), direction.match() != null),
           Integer::sum);
     }
     addEntry(direction.source(), TableKind.METERS);

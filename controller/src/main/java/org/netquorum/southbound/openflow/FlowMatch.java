@@ -127,7 +127,10 @@ public record FlowMatch(
       return withoutOtherFields().isBindingLabel()
           ? otherFields.equals(List.of(MatchField.LAST_LABEL))
               || otherFields.equals(List.of(IsolationRules.UNRESTRICTED, MatchField.LAST_LABEL))
-          : isIpv4() && inPort == 0 && otherFields.size() == 1 && IsolationRules.EXCLUSION_FIELDS.contains(otherFields.getFirst());
+          : isIpv4()
+              && inPort == 0
+              && otherFields.size() == 1
+              && IsolationRules.EXCLUSION_FIELDS.contains(otherFields.getFirst());
     }
     return (isMpls() ? label != 0 && vlan == 0 : ethType == ETH_TYPE_IPV4 || isEthernet());
   }

@@ -143,7 +143,9 @@ public record Pipeline(Dialect dialect, int handoffTable) {
         && key.match().isReservationMatch()
         && (key.equals(getKey(getReservationMatch(key)))
             || key.equals(getLegacyKey(key))
-            || key.equals(IsolationRules.getRestrictedKey(getReservationMatch(key), IsolationRules.getExcludedFlags(key))));
+            || key.equals(
+                IsolationRules.getRestrictedKey(
+                    getReservationMatch(key), IsolationRules.getExcludedFlags(key))));
   }
 
   /** Creates a permanent rule with netquorum's cookie, whose removal the switch reports. */

@@ -60,6 +60,11 @@ final class PortProber extends ProbeScheduler.Task {
   private static final int UNPREPARED_POLL_MILLIS = 500;
   private static final long ANNOUNCEMENT_TIMEOUT_NANOS = 10_000 * MILLISECOND_NANOS;
 
+  /** One round in this many tests the largest MTU, whose probe has six times the usual size. */
+  private static final int LARGEST_MTU_PERIOD_ROUNDS = 4;
+
+  private static final ProbeResult UNMEASURED = new ProbeResult(State.PENDING, 0);
+
   private enum Stage {
     /** No probe is outstanding; the next step starts a round. */
     IDLE,
@@ -99,6 +104,15 @@ final class PortProber extends ProbeScheduler.Task {
   private int pollMillis = MIN_POLL_MILLIS;
   private int returnedMtuBytes;
 
+  /** The size whose return confirms a final MTU in this round. */
+  private int periodicMtuBytes;
+
+  /** The rounds until the next one that tests the largest MTU. */
+  private int remainingRoundCount;
+
+  /** Whether a returned probe has verified the link, which then needs an MTU to be reported so. */
+  private boolean requiresMtu;
+
   /** Whether this prober has measured the MTU since the last fault or carrier loss. */
   private boolean isMeasured;
 
@@ -127,6 +141,7 @@ final class PortProber extends ProbeScheduler.Task {
     farSwitchIndex = inventory.getTarget(link);
     expectedStamp = PortStamp.ofSource(inventory, link ^ 1);
     result = probes.getResult(link);
+    remainingRoundCount = Math.floorMod(switchIndex + port, LARGEST_MTU_PERIOD_ROUNDS);
     isUnverifiedSinceCarrierLoss = result.state() == State.LOST_AFTER_CARRIER_LOSS;
   }
 
@@ -134,8 +149,11 @@ final class PortProber extends ProbeScheduler.Task {
     return link;
   }
 
+  /** Admission would take a verified link without an MTU for one that drops full-size frames. */
   ProbeResult getResult() {
-    return result;
+    return requiresMtu && result.state() == State.VERIFIED && result.mtuBytes() == 0
+        ? UNMEASURED
+        : result;
   }
 
   boolean isPeerVerified() {
@@ -318,6 +336,7 @@ final class PortProber extends ProbeScheduler.Task {
     }
     if (sender.equals(expectedStamp)) {
       announcementDeadlineNanos = probes.scheduler.getNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
+      clearMtuRequirement();
       tryVerify(() -> {});
     } else if (isPeerVerified) {
       setState(State.PENDING, null);
@@ -355,7 +374,21 @@ final class PortProber extends ProbeScheduler.Task {
     attemptCount = 0;
     returnedMtuBytes = 0;
     returnedUnlinked = false;
+    periodicMtuBytes = selectPeriodicMtuBytes();
     sendAttempt();
+  }
+
+  /** A late feed or a full window postpones the test of the largest MTU. */
+  private int selectPeriodicMtuBytes() {
+    if (!isMtuFinal() || result.mtuBytes() < PathOverhead.MAX_MTU_BYTES) {
+      return result.mtuBytes();
+    }
+    if (remainingRoundCount > 0 || probes.observer.isFeedLate() || parent.getWindow().isFull()) {
+      remainingRoundCount = Math.max(0, remainingRoundCount - 1);
+      return PathOverhead.STANDARD_MTU_BYTES;
+    }
+    remainingRoundCount = LARGEST_MTU_PERIOD_ROUNDS - 1;
+    return PathOverhead.MAX_MTU_BYTES;
   }
 
   private void sendAttempt() {
@@ -382,7 +415,7 @@ final class PortProber extends ProbeScheduler.Task {
       return ProbeSizes.INITIAL_MTUS_BYTES;
     }
     return attemptCount == 0 && isMtuFinal()
-        ? ProbeSizes.listPeriodicMtusBytes(result.mtuBytes())
+        ? ProbeSizes.listPeriodicMtusBytes(result.mtuBytes(), periodicMtuBytes)
         : List.of(0);
   }
 
@@ -432,10 +465,11 @@ final class PortProber extends ProbeScheduler.Task {
       }
     } else if (stage == Stage.VERIFYING) {
       long roundNonce = nonce;
+      requiresMtu |= result.state() != State.VERIFIED;
       if (!tryVerify(() -> repeatProbe(roundNonce, mtuBytes))) {
         return;
       }
-      if (isMtuFinal() && mtuBytes == ProbeSizes.getPeriodicMtuBytes(result.mtuBytes())) {
+      if (isMtuFinal() && mtuBytes == periodicMtuBytes) {
         returnedMtuBytes = result.mtuBytes();
         finishMeasurement();
         return;
@@ -529,6 +563,13 @@ final class PortProber extends ProbeScheduler.Task {
     if (!Objects.equals(stamp, foundStamp)) {
       foundStamp = stamp;
       parent.reportMiscabling();
+    }
+  }
+
+  private void clearMtuRequirement() {
+    if (requiresMtu) {
+      requiresMtu = false;
+      parent.onResultChanged();
     }
   }
 

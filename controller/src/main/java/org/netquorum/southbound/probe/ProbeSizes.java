@@ -19,25 +19,22 @@ final class ProbeSizes {
 
   private ProbeSizes() {}
 
-  /** Returns the size of the one probe that confirms the measured {@code mtuBytes} in a round. */
-  static int getPeriodicMtuBytes(int mtuBytes) {
-    return mtuBytes == MAX_MTU_BYTES ? STANDARD_MTU_BYTES : mtuBytes;
-  }
-
   /**
    * Returns the sizes of a round on a link with {@code mtuBytes}. One that is raised to hold only
    * one label above jumbo packets must lose its segments, so a smaller link also gets a probe that
    * fails until then.
+   *
+   * @param periodicMtuBytes the size whose return confirms {@code mtuBytes}
    */
-  static List<Integer> listPeriodicMtusBytes(int mtuBytes) {
+  static List<Integer> listPeriodicMtusBytes(int mtuBytes, int periodicMtuBytes) {
     if (mtuBytes >= PathOverhead.ONE_LABEL_JUMBO_MTU_BYTES) {
-      return List.of(getPeriodicMtuBytes(mtuBytes));
+      return List.of(periodicMtuBytes);
     }
     return List.of(
         mtuBytes < MIN_JUMBO_MTU_BYTES
             ? MIN_JUMBO_MTU_BYTES
             : PathOverhead.ONE_LABEL_JUMBO_MTU_BYTES,
-        mtuBytes);
+        periodicMtuBytes);
   }
 
   /**

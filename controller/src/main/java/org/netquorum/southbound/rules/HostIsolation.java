@@ -66,7 +66,8 @@ final class HostIsolation {
     exceedsLimit = state.exceedsDeclaredRuleLimit(switchIndex);
     for (long flag : FLAGS) {
       if (areFormsChanged || (outdatedFlags & flag) != 0) {
-        requiredFlags = isFlagExcluded(ingresses, flag) ? requiredFlags | flag : requiredFlags & ~flag;
+        requiredFlags =
+            isFlagExcluded(ingresses, flag) ? requiredFlags | flag : requiredFlags & ~flag;
       }
     }
     outdatedFlags = 0;
@@ -119,7 +120,8 @@ final class HostIsolation {
     }
     boolean excludesPorts =
         ports.getCount() > 0 && ports.excludesTenant(record.demand().options().tenant());
-    boolean excludesLinks = ports.includesLinks() && record.demand().match() != null && isOpenVSwitch();
+    boolean excludesLinks =
+        ports.includesLinks() && record.demand().match() != null && isOpenVSwitch();
     return (excludesPorts ? IsolationRules.PORT_FLAG : 0)
         | (excludesLinks ? IsolationRules.LINK_FLAG : 0);
   }
@@ -181,8 +183,10 @@ final class HostIsolation {
       return new DesiredState(convertAddress(rule), desired.meter(), convertAddress(fallback));
     }
     FlowRule installed = entry.getInstalledRule();
-    long installedFlags = installed == null ? 0 : IsolationRules.getExcludedFlags(installed.getKey());
-    long flags = installedFlags | (record != null && isOpenVSwitch() ? getExcludedFlags(record) : 0);
+    long installedFlags =
+        installed == null ? 0 : IsolationRules.getExcludedFlags(installed.getKey());
+    long flags =
+        installedFlags | (record != null && isOpenVSwitch() ? getExcludedFlags(record) : 0);
     if (flags != installedFlags && installed != null && !hasFreeEntry()) {
       isConversionDeferred = true;
       flags = installedFlags;

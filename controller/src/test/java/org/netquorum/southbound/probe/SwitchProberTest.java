@@ -66,8 +66,38 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     }
 
     assertEquals(12, sentFrames.size() / (double) LINK_COUNT, 1);
-    assertTrue(sentFrames.stream().allMatch(frame -> frame.mtuBytes() == 1526));
+    long largeCount = sentFrames.stream().filter(frame -> frame.mtuBytes() != 1526).count();
+    assertEquals(sentFrames.size() / 4.0, (double) largeCount, 0.01 * sentFrames.size());
     assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
+  }
+
+  /** LOSS-640. */
+  @Test
+  void loweredLargestMtuIsMeasuredWithinFourRoundsOfACurrentFeed() {
+    events.runFor(10_000);
+    sentFrames.clear();
+    linkMtuBytes = 9004;
+    isFeedLate = true;
+    events.runFor(250_000);
+    assertTrue(sentFrames.stream().allMatch(frame -> frame.mtuBytes() == 1526));
+
+    isFeedLate = false;
+    events.runFor(60_000);
+    assertEquals(LINK_COUNT, countResults(new ProbeResult(State.VERIFIED, 9004)));
+  }
+
+  /** WRONG-880. */
+  @Test
+  void linkWhosePaddedProbesAreLostIsPendingUntilItHasAnMtu() {
+    linkMtuBytes = 0;
+    restartProber();
+    for (int millis = 0; millis < 3000; millis += 10) {
+      linkMtuBytes = millis < 1000 ? 0 : PathOverhead.MAX_MTU_BYTES;
+      events.runFor(10);
+      assertEquals(0, countResults(new ProbeResult(State.VERIFIED, 0)));
+    }
+    events.runFor(2000);
+    assertEquals(LINK_COUNT, countResults(ProbeResult.FULLY_VERIFIED));
   }
 
   @Test
