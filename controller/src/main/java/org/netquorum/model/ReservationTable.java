@@ -88,6 +88,11 @@ public interface ReservationTable extends IsolationState {
     return false;
   }
 
+  /** Returns the rules that reservations book on the switch. Any thread. */
+  default int getPathRuleCount(int switchIndex) {
+    return 0;
+  }
+
   /** Returns whether a path, also a retired one, may cross the link. Any thread. */
   default boolean isLinkBooked(int directedLink) {
     return true;

@@ -120,6 +120,7 @@ public final class Southbound {
                     () -> installListener.onIngressConfirmed(slot, role, revision)),
             reservations::getLearnedLimit,
             reservations::isOverbooked,
+            reservations::getPathRuleCount,
             reservations::isLinkBooked,
             linkProbes,
             (switchIndex, kind, limit) ->

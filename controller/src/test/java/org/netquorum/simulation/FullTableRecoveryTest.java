@@ -245,7 +245,11 @@ class FullTableRecoveryTest {
     restartControllers(() -> {});
     dataPlane.setLinkCut(FIRST_LINK_OF_Y, false);
     deployment.getEvents().runFor(10_000);
-    expectFailure("OUTAGE-80", "expected: <INSTALLED>", this::assertAllDeliverThroughY);
+    assertAllDeliverThroughY();
+    shrinkTable("b", 100);
+    deployment.getEvents().runFor(15_000);
+    assertTrue(
+        getSwitch("b").getTables().listAllRules().contains(TestRules.PIPELINE.createHandoffRule()));
   }
 
   @Test
@@ -287,22 +291,26 @@ class FullTableRecoveryTest {
         tables.listAllRules().stream().filter(SwitchTables::isStaticRule).toList());
   }
 
-  /** Release 0.3.0 wrote no drop rule on a switch without foreign rules. */
-  @Test
-  void fullSourceWithoutADropRuleRestoresNothing() {
+  /** OUTAGE-480: release 0.3.0 wrote no drop rule on a switch without foreign rules. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "a b"})
+  void fullEndsWithoutADropRuleRestoreAllPaths(String fullIds) {
     startCluster(/* isDeclared= */ false);
     reservePaths(3);
     restartControllers(() -> {
-      deleteStaticRules("a");
-      shrinkTable("a", 0);
+      for (String id : fullIds.split(" ")) {
+        deleteStaticRules(id);
+        shrinkTable(id, 0);
+      }
     });
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
     deployment.getEvents().runFor(22_000);
-    expectFailure("OUTAGE-480", "but was: <COMMITTED>", this::assertAllDeliverThroughY);
+    assertAllDeliverThroughY();
   }
 
+  /** OUTAGE-481: without sentinels, a confirmation takes longer than the wait for an eviction. */
   @Test
-  void restoredPathsWithRulesOfTheFirstReleaseAlternateWithDown() {
+  void pathsOfAFullSourceAreRestoredOnceAndKeepDelivering() {
     startCluster(/* isDeclared= */ false);
     reservePaths(3);
     var tables = getSwitch("a").getTables();
@@ -315,13 +323,11 @@ class FullTableRecoveryTest {
       shrinkTable("a", 1);
     });
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(1_000);
+    List<Long> expected = readReservations().stream().map(Reservation::getRevision).toList();
     deployment.getEvents().runFor(20_000);
-    List<Reservation> restored = readReservations();
-    deployment.getEvents().runFor(20_000);
-    expectFailure(
-        "OUTAGE-481",
-        "keep changing",
-        () -> assertEquals(restored, readReservations(), "the reservations keep changing"));
+    assertEquals(expected, readReservations().stream().map(Reservation::getRevision).toList());
+    assertAllDeliverThroughY();
   }
 
   @Test

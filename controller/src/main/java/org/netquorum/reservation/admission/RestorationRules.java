@@ -252,7 +252,7 @@ final class RestorationRules {
     PathVersion path = record.getCurrentPath();
     return path != null
         && !record.isPathConfirmed(/* isStandby= */ false)
-        && state.getBookings().crossesOverbookedSwitch(path.links());
+        && state.getBookings().crossesOverbookedSwitch(record.demand(), path.links());
   }
 
   private boolean hasWorkingPath(ReservationRecord record) {

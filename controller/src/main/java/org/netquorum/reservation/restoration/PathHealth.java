@@ -309,7 +309,7 @@ public final class PathHealth {
         || exceedsDelay(record, path)
         || isIncomplete(record, path)
         || (path.revision() > record.confirmedRevision()
-            && bookings.get().crossesOverbookedSwitch(path.links())
+            && bookings.get().crossesOverbookedSwitch(record.demand(), path.links())
             && (path.equals(record.getCurrentPath()) || canConfirmPaths(record)));
   }
 

@@ -64,6 +64,14 @@ final class EndpointNeeds {
     if (!addsPath) {
       return;
     }
+    if (direction.phase() == ReservationRecord.Phase.DOWN
+        && direction.paths().stream()
+            .anyMatch(path -> path.revision() > direction.confirmedRevision())) {
+      // Until its eviction is confirmed, the next path would be evicted too, and so on without end.
+      addEntryIfOverbooked(demand.source(), TableKind.METERS);
+      addEntryIfOverbooked(demand.destination(), TableKind.METERS);
+      addEntryIfOverbooked(demand.destination(), TableKind.RULES);
+    }
     if (direction.listHeldPaths().size() == 1) {
       addEntry(demand.source(), TableKind.METERS);
     }
@@ -81,6 +89,12 @@ final class EndpointNeeds {
 
   private void addEntry(int switchIndex, TableKind kind) {
     entryCounts.merge(new TableKey(switchIndex, kind), 1, Integer::sum);
+  }
+
+  private void addEntryIfOverbooked(int switchIndex, TableKind kind) {
+    if (bookings.getTables().isOverbooked(switchIndex, kind)) {
+      addEntry(switchIndex, kind);
+    }
   }
 
   private void addPorts(Demand demand, @Nullable ReservationRecord record) {

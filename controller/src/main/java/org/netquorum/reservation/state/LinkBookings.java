@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Leg;
 import org.netquorum.model.PathVersion;
@@ -297,14 +298,20 @@ public final class LinkBookings {
     return getPathCount(link) < linkLabelCount;
   }
 
-  /** Returns whether {@link #isOverbooked} holds for a switch of the path, its ends included. */
-  public boolean crossesOverbookedSwitch(int[] links) {
+  /**
+   * Returns whether a path of {@code demand} may lack an entry of an overbooked switch. An ingress
+   * rule changes in place, so a one-way path needs only a meter of its source.
+   */
+  public boolean crossesOverbookedSwitch(Demand demand, int[] links) {
     for (int link : links) {
       if (isOverbooked(inventory.getTarget(link))) {
         return true;
       }
     }
-    return links.length > 0 && isOverbooked(inventory.getSource(links[0]));
+    return links.length > 0
+        && (demand.options().bidirectional()
+            ? isOverbooked(demand.source())
+            : tables.isOverbooked(demand.source(), TableKind.METERS));
   }
 
   /**

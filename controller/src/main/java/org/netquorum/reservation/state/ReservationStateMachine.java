@@ -92,6 +92,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
+  public int getPathRuleCount(int switchIndex) {
+    return getBookings().getTables().getPathEntryCount(switchIndex, TableKind.RULES);
+  }
+
+  @Override
   public boolean isOverbooked(int switchIndex) {
     return getBookings()
             .getTables()

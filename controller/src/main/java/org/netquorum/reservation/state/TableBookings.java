@@ -71,7 +71,7 @@ public final class TableBookings {
 
   /** Returns all booked entries, static and retiring ones included. */
   public int getBookedCount(int switchIndex, TableKind kind) {
-    return values[getOffset(switchIndex, kind) + BOOKED]
+    return getPathEntryCount(switchIndex, kind)
         + kind.countStaticEntries(inventory, switchIndex)
         + (values[getOffset(switchIndex, kind) + PORTLESS] > 0
             ? countPortRules(switchIndex, values[getOffset(switchIndex, kind) + PORTLESS_IPV4] > 0)
@@ -84,6 +84,11 @@ public final class TableBookings {
         + (hasIpv4Match && ports.includesLinks()
             ? inventory.getOutgoingLinks(switchIndex).length
             : 0);
+  }
+
+  /** Like {@link #getBookedCount}, without the static entries. */
+  int getPathEntryCount(int switchIndex, TableKind kind) {
+    return values[getOffset(switchIndex, kind) + BOOKED];
   }
 
   void setTenants(Tenants tenants) {
@@ -143,9 +148,12 @@ public final class TableBookings {
 
   /** Returns whether the switch books more than a learned or a declared limit. */
   public boolean isOverbooked(int switchIndex) {
-    return mayHaveLimits()
-        && (getFreeCount(switchIndex, TableKind.RULES, /* mayUseHeadroom= */ true) < 0
-            || getFreeCount(switchIndex, TableKind.METERS, /* mayUseHeadroom= */ true) < 0);
+    return isOverbooked(switchIndex, TableKind.RULES)
+        || isOverbooked(switchIndex, TableKind.METERS);
+  }
+
+  boolean isOverbooked(int switchIndex, TableKind kind) {
+    return mayHaveLimits() && getFreeCount(switchIndex, kind, /* mayUseHeadroom= */ true) < 0;
   }
 
   /** A false result spares a search the memory accesses per switch. */

@@ -96,6 +96,13 @@ public final class ForeignRules {
     return List.copyOf(inputs);
   }
 
+  /** Returns whether a rule of table 0 forwards the MPLS packets that no drop rule takes. */
+  public boolean mayForwardUnknownLabels() {
+    return listMisplacedRules().stream()
+        .anyMatch(rule ->
+            rule.table() == 0 && !rule.isDropRule() && rule.match().overlaps(FlowMatch.ANY_MPLS));
+  }
+
   public List<FlowRule> listHandoffTable() {
     return rules.stream().filter(rule -> rule.table() == pipeline.handoffTable()).toList();
   }

@@ -92,11 +92,15 @@ public final class IsolationRules {
             NiciraActions.createResubmit(0)));
   }
 
+  public static boolean isPortRule(FlowRule rule) {
+    return rule.table() == 0 && rule.priority() == Pipeline.RESTRICTED_PORT_PRIORITY;
+  }
+
   static boolean isFilterOrPortRule(FlowRule rule) {
     return rule.table() == 0
         && (rule.priority() == Pipeline.HOST_FILTER_PRIORITY
             || rule.priority() == Pipeline.SOURCE_FILTER_PRIORITY
-            || rule.priority() == Pipeline.RESTRICTED_PORT_PRIORITY);
+            || isPortRule(rule));
   }
 
   /** Creates the handoff rule of a switch with port or link rules, which clears their flags. */

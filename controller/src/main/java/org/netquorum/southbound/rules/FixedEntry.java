@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -39,6 +40,17 @@ class FixedEntry extends RuleEntry {
         : Deletion.NONE;
   }
 
+  boolean desiresRule(Predicate<FlowRule> test) {
+    FlowRule rule = desired.rule();
+    return rule != null && test.test(rule);
+  }
+
+  @Override
+  void onRefused(TableChange change, boolean isFinal) {
+    super.onRefused(change, isFinal);
+    table.getStaticRules().onEntryRefused(this);
+  }
+
   boolean hasKey(FlowKey otherKey) {
     return key.equals(otherKey);
   }
@@ -55,14 +67,15 @@ class FixedEntry extends RuleEntry {
 
   /**
    * The free entries of an overbooked switch belong to reservations that await their restoration.
-   * That needs no static rule but the MPLS drop rule and the gates.
+   * That needs no static rule but the gates, and the MPLS drop rule if unknown labels could leave
+   * the switch without it.
    */
   @Override
   boolean isWithheld() {
     FlowRule rule = desired.rule();
     return wasTableFull
         && rule != null
-        && !Pipeline.isMplsDropRule(rule)
+        && !(Pipeline.isMplsDropRule(rule) && table.getStaticRules().mayForwardUnknownLabels())
         && !GateRules.isGateKey(key)
         && table.isOverbooked();
   }

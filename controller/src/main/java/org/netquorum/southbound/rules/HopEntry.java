@@ -178,7 +178,13 @@ final class HopEntry extends RuleEntry {
   private boolean awaitStaticRules(HopRule target) {
     return target.needsSegmentRules()
         ? table.getStaticRules().awaitSegmentRules(this)
-        : table.getStaticRules().awaitDropRule(this);
+        : (priority != EntryPriority.NEW && table.getStaticRules().dropsByTableMiss())
+            || table.getStaticRules().awaitDropRule(this);
+  }
+
+  boolean needsSegmentRules() {
+    HopRule target = getTarget();
+    return target != null && target.needsSegmentRules();
   }
 
   private boolean holdsRule(HopRule rule) {

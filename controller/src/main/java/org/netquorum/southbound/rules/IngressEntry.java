@@ -437,14 +437,19 @@ final class IngressEntry extends RuleEntry {
         && returnGuard.awaitsHops(record, installedRule, this);
   }
 
-  /** Without the frame table, an Ethernet rule would alter the frames that it must drop. */
+  /**
+   * Without the frame table, an Ethernet rule would alter the frames that it must drop. The move of
+   * another rule changes no packet's match, so it needs no static rule.
+   */
   private boolean awaitStaticRules(ReservationRecord record) {
-    if (table.getIsolation().isRestricted(record) && record.confirmedRevision() == 0) {
-      return table.getStaticRules().awaitRules(this);
+    StaticRuleSet staticRules = table.getStaticRules();
+    boolean isNew = record.confirmedRevision() == 0;
+    if (isNew && table.getIsolation().isRestricted(record) && !staticRules.awaitPortRules(this)) {
+      return false;
     }
     return match.isEthernet()
-        ? table.getStaticRules().awaitSegmentRules(this)
-        : table.getStaticRules().awaitDropRule(this);
+        ? staticRules.awaitSegmentRules(this)
+        : !isNew || staticRules.awaitDropRule(this);
   }
 
   /** A new path also waits for the static rules of its ingress. */

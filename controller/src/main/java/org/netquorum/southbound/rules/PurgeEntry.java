@@ -58,14 +58,14 @@ final class PurgeEntry extends RuleEntry implements FlowCache {
 
   void onChangeSent() {
     changeCount++;
-    if (isEnabled && !isRefused) {
+    if (isEnabled && !isRefused && !isWithheld()) {
       table.enqueue(this);
     }
   }
 
   @Override
   public void runWhenRevalidated(Runnable task) {
-    if (waits.isEmpty() && (!isEnabled || isRefused || purgedCount == changeCount)) {
+    if (waits.isEmpty() && (!isEnabled || isRefused || isWithheld() || purgedCount == changeCount)) {
       cache.runWhenRevalidated(task);
     } else {
       waits.add(new Wait(changeCount, task));

@@ -58,12 +58,28 @@ final class RefusalTracker {
           case AddMeter _, ModifyMeter _ -> "a meter";
           default -> "a deletion";
         };
-    owned.raiseCondition(condition, "refused " + subject + " with " + error);
+    recordRefusal(entry, condition, "refused " + subject + " with " + error, nowNanos);
+    metersDiffer |= error.isMeterMismatch();
+  }
+
+  /** Treats the missing static rule of {@code entry} as refused by a full table, unsent. */
+  void addPresumedRefusal(RuleEntry entry) {
+    entry.wasTableFull = true;
+    entry.attemptedSteps = (byte) TableChange.Step.RULE.getBit();
+    recordRefusal(
+        entry,
+        REFUSED_RULE,
+        "has no table entries for some of its static rules",
+        owned.getRules().getContext().scheduler().getNanos());
+  }
+
+  private void recordRefusal(
+      TableEntry entry, SwitchCondition condition, String detail, long nowNanos) {
+    owned.raiseCondition(condition, detail);
     if (refusals.isEmpty()) {
       retryNanos = nowNanos + retryDelayNanos;
     }
     refusals.put(entry, new Refusal(entry, condition, entry.getPriority()));
-    metersDiffer |= error.isMeterMismatch();
   }
 
   /** {@code entry} has no change to send, and has converged unless one was refused. */

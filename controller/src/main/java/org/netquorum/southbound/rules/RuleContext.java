@@ -3,6 +3,7 @@ package org.netquorum.southbound.rules;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.netquorum.inventory.Inventory;
@@ -38,6 +39,7 @@ public record RuleContext(
     InstallListener installListener,
     LearnedLimits learnedLimits,
     IntPredicate isOverbooked,
+    IntUnaryOperator pathRuleCounts,
     IntPredicate isLinkBooked,
     LinkProbes linkProbes,
     TableLimitListener tableLimitListener,

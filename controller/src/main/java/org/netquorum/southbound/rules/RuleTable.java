@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.Gate;
+import org.netquorum.model.ProbeResult;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.channel.SwitchChannel;
@@ -234,8 +236,13 @@ public final class RuleTable {
 
   /** {@code rules} are the foreign rules of a listing, and ours that no reservation has. */
   public void setListedRules(List<FlowRule> rules) {
-    listedRules = new ForeignRules(getPipeline(), rules).listStaticRuleInputs();
+    setForeignRules(new ForeignRules(getPipeline(), rules));
     updateStaticRules().forEach(this::enqueue);
+  }
+
+  private void setForeignRules(ForeignRules foreign) {
+    listedRules = foreign.listStaticRuleInputs();
+    getStaticRules().setForeignRules(foreign);
   }
 
   /** Gives a new link its static rules. Callers check that before a path can cross the link. */
@@ -418,7 +425,7 @@ public final class RuleTable {
     }
     reconciler.getOccupancy(TableKind.RULES).setListedCount(rules.size() + actual.omittedRuleCount);
     reconciler.getOccupancy(TableKind.METERS).setListedCount(getMeters().getMeterCount());
-    listedRules = new ForeignRules(pipeline, actual.listStaticRuleInputs()).listStaticRuleInputs();
+    setForeignRules(new ForeignRules(pipeline, actual.listStaticRuleInputs()));
     getGates().setGates(gates, ingresses.values());
     getIsolation().updateInputs(ingresses.values(), /* enqueuesEntries= */ false);
     updateStaticRules();
@@ -427,7 +434,11 @@ public final class RuleTable {
     }
     ingresses.values().forEach(IngressEntry::updateCoverage);
     ingresses.values().forEach(IngressEntry::onListed);
-    List<RuleEntry> entries = streamEntries().toList();
+    // A switch without any rule has restarted, and gets its static rules first.
+    if (!rules.isEmpty()) {
+      withholdStaticRules(reconciler);
+    }
+    List<RuleEntry> entries = streamEntries().filter(entry -> !entry.isWithheld()).toList();
     // Unclaimed rules go first, since a missing rule may need their table entries.
     entries.forEach(entry ->
         entry.listedPriority =
@@ -440,6 +451,34 @@ public final class RuleTable {
     reconciler.start(entries);
     getMeters().deleteUnreferenced();
     context.scheduler().execute(sentinels::updateSentinels);
+  }
+
+  /**
+   * Treats the static rules that an earlier owner has withheld as refused. The listing does not name
+   * them, so they are the missing ones that do not fit beside the booked rules, and that no working
+   * traffic depends on.
+   */
+  private void withholdStaticRules(Reconciler reconciler) {
+    int staticLimit =
+        reconciler.getOccupancy(TableKind.RULES).getLimit().get()
+            - context.pathRuleCounts().applyAsInt(switchIndex);
+    if (getStaticRules().getCount() <= staticLimit || !isOverbooked()) {
+      return;
+    }
+    List<FixedEntry> withheld = getStaticRules().listUnusedMissingEntries(usesRequiredRules());
+    withheld.forEach(reconciler.getRefusals()::addPresumedRefusal);
+    if (!withheld.isEmpty() && getPurgeEntry().isClaimed() && !getPurgeEntry().hasInstalledRule()) {
+      reconciler.getRefusals().addPresumedRefusal(getPurgeEntry());
+    }
+  }
+
+  /** Returns whether a path or the probes of a neighbor depend on the required static rules. */
+  private boolean usesRequiredRules() {
+    return hops.values().stream().anyMatch(HopEntry::needsSegmentRules)
+        || ingresses.keySet().stream().anyMatch(FlowMatch::isEthernet)
+        || Arrays.stream(context.inventory().get().getOutgoingLinks(switchIndex))
+            .mapToObj(context.linkProbes()::getPeerState)
+            .anyMatch(state -> state != ProbeResult.State.UNPREPARED);
   }
 
   /**

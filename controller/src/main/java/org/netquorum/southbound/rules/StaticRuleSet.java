@@ -8,9 +8,11 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.foreign.ForeignRules;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TransitRules;
 import org.netquorum.southbound.probe.ProbeRules;
@@ -19,7 +21,7 @@ import org.netquorum.southbound.probe.ProbeRules;
 final class StaticRuleSet {
   private final RuleTable table;
   private final Set<FixedEntry> missingEntries = new HashSet<>(0);
-  private final Set<Runnable> waitingTasks = new LinkedHashSet<>(0);
+  private final Set<Runnable> portRuleTasks = new LinkedHashSet<>(0);
   private final Set<Runnable> requiredRuleTasks = new LinkedHashSet<>(0);
   private final Set<Runnable> dropRuleTasks = new LinkedHashSet<>(0);
   private final Set<Runnable> segmentRuleTasks = new LinkedHashSet<>(0);
@@ -43,8 +45,54 @@ final class StaticRuleSet {
   /** The last argument of {@link #setRules}, while it has a gate that the switch lacks. */
   private @Nullable List<FlowRule> rulesAwaitingGate;
 
+  private boolean hasForeignLabelRule;
+  private boolean hasHandoffTableRule;
+
   StaticRuleSet(RuleTable table) {
     this.table = table;
+  }
+
+  /** Precedes {@link #setRules}. */
+  void setForeignRules(ForeignRules foreign) {
+    hasForeignLabelRule = foreign.mayForwardUnknownLabels();
+    hasHandoffTableRule = !foreign.listHandoffTable().isEmpty();
+  }
+
+  /** Returns false if the table miss drops unknown labels while the MPLS drop rule is missing. */
+  boolean mayForwardUnknownLabels() {
+    return hasForeignLabelRule || table.isKnownRule(getHandoffKey());
+  }
+
+  private FlowKey getHandoffKey() {
+    return table.getPipeline().createHandoffRule().getKey();
+  }
+
+  int getCount() {
+    return entries.size();
+  }
+
+  /**
+   * Returns the entries that a new listing lacks, and whose absence stops no traffic and no
+   * isolation of tenants. If a required rule in use is missing too, the switch has lost rules
+   * instead of refusing them, and the result is empty.
+   */
+  List<FixedEntry> listUnusedMissingEntries(boolean usesRequiredRules) {
+    List<FixedEntry> absent =
+        entries.stream()
+            .filter(entry -> !entry.hasInstalledRule())
+            // The return rule of probes replaces an earlier one, so it takes no further entry.
+            .filter(entry -> !(usesRequiredRules && entry.equals(returnEntry)))
+            .toList();
+    if (usesRequiredRules && absent.stream().anyMatch(missingRequiredEntries::contains)) {
+      return List.of();
+    }
+    return absent.stream()
+        .filter(entry -> !entry.desiresRule(rule -> GateRules.isGateKey(rule.getKey())))
+        .filter(entry -> !entry.desiresRule(IsolationRules::isPortRule))
+        .filter(entry -> !(hasHandoffTableRule && entry.hasKey(getHandoffKey())))
+        .filter(entry ->
+            !(entry.equals(dropEntry) && (hasHandoffTableRule || mayForwardUnknownLabels())))
+        .toList();
   }
 
   /**
@@ -143,8 +191,14 @@ final class StaticRuleSet {
     }
   }
 
+  void onEntryRefused(FixedEntry entry) {
+    if (entry.equals(dropEntry)) {
+      runReadyTasks();
+    }
+  }
+
   private void runReadyTasks() {
-    if (holdsDropRule()) {
+    if (holdsDropRule() || dropsByTableMiss()) {
       runTasks(dropRuleTasks);
     }
     if (holdsSegmentRules()) {
@@ -153,8 +207,8 @@ final class StaticRuleSet {
     if (holdsRequiredRules()) {
       runTasks(requiredRuleTasks);
     }
-    if (missingEntries.isEmpty()) {
-      runTasks(waitingTasks);
+    if (!portRuleTasks.isEmpty() && holdsPortRules()) {
+      runTasks(portRuleTasks);
     }
   }
 
@@ -178,6 +232,14 @@ final class StaticRuleSet {
       dropRuleTasks.add(task);
     }
     return holdsDropRule;
+  }
+
+  /**
+   * Returns whether a full table has refused the MPLS drop rule, and drops unknown labels without
+   * it. Earlier releases restored paths on such a switch.
+   */
+  boolean dropsByTableMiss() {
+    return dropEntry != null && dropEntry.wasTableFull && !mayForwardUnknownLabels();
   }
 
   /** See {@link FixedEntry#isWithheld}. */
@@ -204,7 +266,7 @@ final class StaticRuleSet {
         .allMatch(entry -> entry.equals(returnEntry) && retainsRule(this::isReturnRule));
   }
 
-  /** Like {@link #awaitRules}, but without the optional rules, which a full table may lack. */
+  /** Like {@link #awaitDropRule}, for all rules but the optional ones. */
   boolean awaitRequiredRules(Runnable task) {
     boolean holdsRules = holdsRequiredRules();
     if (!holdsRules) {
@@ -213,12 +275,18 @@ final class StaticRuleSet {
     return holdsRules;
   }
 
-  /** Returns whether the switch holds all rules; if not, runs {@code task} when it does. */
-  boolean awaitRules(Runnable task) {
-    if (!missingEntries.isEmpty()) {
-      waitingTasks.add(task);
+  private boolean holdsPortRules() {
+    return missingEntries.stream()
+        .noneMatch(entry -> entry.desiresRule(IsolationRules::isPortRule));
+  }
+
+  /** Like {@link #awaitDropRule}, for the rules of the restricted ports. */
+  boolean awaitPortRules(Runnable task) {
+    boolean holdsRules = holdsPortRules();
+    if (!holdsRules) {
+      portRuleTasks.add(task);
     }
-    return missingEntries.isEmpty();
+    return holdsRules;
   }
 
   /**
@@ -231,7 +299,7 @@ final class StaticRuleSet {
   }
 
   void cancelWait(Runnable task) {
-    waitingTasks.remove(task);
+    portRuleTasks.remove(task);
     requiredRuleTasks.remove(task);
     dropRuleTasks.remove(task);
     segmentRuleTasks.remove(task);
