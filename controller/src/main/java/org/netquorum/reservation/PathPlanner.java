@@ -42,12 +42,15 @@ public final class PathPlanner {
    * @param result the outcome of the search for the best path
    * @param candidates the best path and possibly an alternative; empty unless a path was found
    * @param blockingSwitchId with {@code NoCapacity}, an avoided switch on a path that has capacity
+   * @param wideLinks with {@code NoCapacity}, those of a path that has the bandwidth; may be empty
+   *     if the search met no full or avoided switch
    */
   public record Plan(
       long inventoryRevision,
       PathResult result,
       List<Route> candidates,
-      @Nullable String blockingSwitchId) {}
+      @Nullable String blockingSwitchId,
+      int[] wideLinks) {}
 
   /**
    * {@code excludedUncertain} is that of the first search, or true if it failed in a view that was
@@ -203,6 +206,11 @@ public final class PathPlanner {
   public Plan planPath(
       LinkBookings bookings, PathRequirement path, IntToLongFunction contendedMbps) {
     PathResult result = findBestPath(bookings, path);
+    int[] wideLinks =
+        result instanceof PathResult.NoCapacity(int[] fullLinks)
+                && (hasAvoidedSwitch(bookings) || entersFullSwitch(bookings, path, fullLinks))
+            ? findWideLinks(bookings, path)
+            : IntArrays.EMPTY_ARRAY;
     return new Plan(
         bookings.getInventory().getRevision(),
         result,
@@ -219,7 +227,19 @@ public final class PathPlanner {
               List.of(Routes.createRoute(links, standbyLinks));
           default -> List.of();
         },
-        result instanceof PathResult.NoCapacity ? findBlockingSwitch(bookings, path) : null);
+        findAvoidedSwitch(bookings, path.demand(), wideLinks),
+        wideLinks);
+  }
+
+  private boolean hasAvoidedSwitch(LinkBookings bookings) {
+    return !avoidedSwitches.getSwitches(bookings.getInventory()).isEmpty();
+  }
+
+  private static boolean entersFullSwitch(
+      LinkBookings bookings, PathRequirement path, int[] links) {
+    return Arrays.stream(links)
+        .anyMatch(
+            link -> !bookings.hasFreeTransitRule(link, path) && bookings.hasCapacity(link, path));
   }
 
   /**
@@ -484,11 +504,15 @@ public final class PathPlanner {
 
   /** Returns the id of an avoided switch on a path that has the bandwidth, or null. */
   public @Nullable String findBlockingSwitch(LinkBookings bookings, PathRequirement path) {
+    return hasAvoidedSwitch(bookings)
+        ? findAvoidedSwitch(bookings, path.demand(), findWideLinks(bookings, path))
+        : null;
+  }
+
+  /** Returns the links of a path or pair that may work and has the bandwidth, or none. */
+  private int[] findWideLinks(LinkBookings bookings, PathRequirement path) {
     Demand demand = path.demand();
     Inventory inventory = bookings.getInventory();
-    if (avoidedSwitches.getSwitches(inventory).isEmpty()) {
-      return null;
-    }
     // A switch that refuses rules may also have a learned limit, so only the bandwidth counts.
     PathQuery query =
         createQuery(
@@ -506,7 +530,12 @@ public final class PathPlanner {
     } else {
       links = pathFinders.apply(inventory).findLinks(query, this::getOptimisticState).links();
     }
-    return links == null
+    return links == null ? IntArrays.EMPTY_ARRAY : links;
+  }
+
+  private @Nullable String findAvoidedSwitch(LinkBookings bookings, Demand demand, int[] links) {
+    Inventory inventory = bookings.getInventory();
+    return links.length == 0
         ? null
         : Arrays.stream(links)
             .filter(createAvoidanceTest(bookings, demand))

@@ -56,10 +56,11 @@ class TableLimitTest {
     assertEquals("c", reserve("r3"));
   }
 
-  /** The refusals beyond the limit of running explanations have no figures. */
-  @Test
-  void refusalWithoutFiguresNamesAFullSwitchWhosePathLacksTheBandwidth() {
-    cluster.await(cluster.reserve(1, "bd", "b", "d", 1000));
+  /** MINOR-61: the refusals beyond the limit of running explanations have no figures. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusalWithoutFiguresNamesAFullSwitchOnlyIfItsPathHasTheBandwidth(boolean hasBandwidth) {
+    cluster.await(cluster.reserve(1, "bd", "b", "d", hasBandwidth ? 999 : 1000));
     cluster.await(cluster.reserve(1, "ac", "a", "c", 1000));
     limitRules("b", 0);
     List<String> messages =
@@ -69,10 +70,10 @@ class TableLimitTest {
             .stream()
             .map(this::assertNoCapacity)
             .toList();
-    expectFailure(
-        "MINOR-61",
-        "\"b\" has max_rules",
-        () -> messages.forEach(message -> assertFalse(message.contains("max_rules"), message)));
+    assertTrue(messages.stream().anyMatch(message -> !message.contains("at most")));
+    for (String message : messages) {
+      assertEquals(hasBandwidth, message.contains("\"b\" has max_rules"), message);
+    }
   }
 
   @Test

@@ -5,18 +5,21 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.DemandOptions;
+import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.probe.ProbeFrame;
 import org.netquorum.switchmodel.Field;
 import org.netquorum.switchmodel.Lookup;
@@ -77,6 +80,21 @@ class FullTableUpgradeTest {
     assertTrue(returnsProbe());
     assertEquals(1, listReturnRules().size());
     assertFalse(listReturnRules().containsAll(earlierRules));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newRestrictedReservationWaitsForThePortRulesButForNoHostFilter(boolean refusesPortRule) {
+    fullSwitch.staticRefusal =
+        command ->
+            command instanceof AddRule add
+                && (IsolationRules.createHostFilters().contains(add.rule())
+                    || (refusesPortRule && IsolationRules.isPortRule(add.rule())));
+    fixture.clusterVersion = VersionRange.SECOND_VERSION;
+    fullSwitch.restrictedPorts = new RestrictedPorts(Map.of(11, Set.of("other")));
+    int slot = fixture.reserve(null, 1, 0, 1);
+    fixture.events.runFor(10_000);
+    assertEquals(!refusesPortRule, fixture.records.get(slot).isConfirmed());
   }
 
   private List<FlowRule> listRules() {

@@ -287,7 +287,7 @@ class RevalidationEvidenceTest {
   }
 
   @Test
-  void repeatedDeletionOfTheSentinelsBlocksConfirmationsWithoutAReport() {
+  void repeatedDeletionOfTheSentinelsIsReportedAndBlocksConfirmations() {
     int slot = -1;
     for (int round = 0; round < 30; round++) {
       listSentinels(source)
@@ -295,14 +295,16 @@ class RevalidationEvidenceTest {
       fixture.events.runFor(500);
       slot = round == 0 ? fixture.reserve(null, 1, 0, 1) : slot;
     }
-    boolean isConfirmedOrReported =
-        isConfirmed(slot) || !fixture.getController(1).conditions.isEmpty();
+    Map<String, String> conditions = fixture.getController(1).conditions;
+    assertTrue(
+        conditions.getOrDefault("s0 FOREIGN_RULE", "").contains("sentinels"),
+        conditions.toString());
+    boolean isConfirmed = isConfirmed(slot);
     expectFailure(
-        "MINOR-60",
-        "no problem",
-        () ->
-            assertTrue(isConfirmedOrReported, "unconfirmed after 14 s, and no problem is listed"));
+        "MINOR-60", "unconfirmed", () -> assertTrue(isConfirmed, "unconfirmed after 14 s"));
     awaitInstallation(slot);
+    fixture.events.runFor(8000);
+    assertEquals(Map.of(), conditions);
   }
 
   @Test

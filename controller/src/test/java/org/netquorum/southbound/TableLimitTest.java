@@ -192,26 +192,39 @@ class TableLimitTest {
     fixture.invariants.checkConverged();
   }
 
+  /** MINOR-500. */
   @Test
-  void learnedLimitOutlastsAProbeThatWaitedForTheSwitch() {
+  void probeThatDeletionsPrecedeContinuesUntilItExceedsTheLimit() {
     limitTable(TableKind.RULES, 5);
     List<Integer> slots = reservePaths(TableKind.RULES, 6);
     fixture.events.runFor(500);
     fixture.deactivate(slots.getLast(), Phase.RELEASED);
     fixture.events.runFor(2000);
-    // The next probe waits behind deletions, so the switch accepts it without exceeding the limit.
+    // The next probe waits behind deletions, so its first entries do not exceed the limit.
     target.prioritizesEchoes = true;
     target.nanosPerCommand = 700_000_000;
     slots.subList(0, 4).forEach(slot -> fixture.deactivate(slot, Phase.RELEASED));
     limitTable(TableKind.RULES, 1000);
     fixture.events.runFor(3000);
     target.nanosPerCommand = 0;
-    fixture.events.runFor(15_000);
-    expectFailure(
-        "MINOR-500",
-        "but was: <" + countEntries(TableKind.RULES, 5) + ">",
-        () -> assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES)));
-    fixture.events.runFor(60_000);
+    fixture.events.runFor(2500);
+    assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES));
+  }
+
+  /** MINOR-500. */
+  @Test
+  void refusedProbeThatWaitedForTheSwitchDoesNotDelayTheNextOne() {
+    limitTable(TableKind.RULES, 5);
+    List<Integer> slots = reservePaths(TableKind.RULES, 6);
+    fixture.events.runFor(500);
+    fixture.deactivate(slots.getLast(), Phase.RELEASED);
+    fixture.events.runFor(10_000);
+    target.prioritizesEchoes = true;
+    target.nanosPerCommand = 1_500_000_000;
+    fixture.events.runFor(6000);
+    target.nanosPerCommand = 0;
+    limitTable(TableKind.RULES, 1000);
+    fixture.events.runFor(6000);
     assertEquals(NO_LIMIT, fixture.getLearnedLimit(0, TableKind.RULES));
   }
 

@@ -91,14 +91,17 @@ final class RefusalAnalysis {
     return hasBandwidth(link, path) && bookings.hasLabelAndRule(link, path);
   }
 
-  /** Describes a full switch among the links that stopped the search, or on the path it found. */
+  /** Describes a full switch on a path of {@code plan} that has the bandwidth. */
   private @Nullable String findTransitShortage(PathPlanner.@Nullable Plan plan) {
+    if (plan == null) {
+      return null;
+    }
     int[] links =
-        switch (plan == null ? null : plan.result()) {
-          case PathResult.NoCapacity(int[] fullLinks) -> fullLinks;
+        switch (plan.result()) {
+          case PathResult.NoCapacity _ -> plan.wideLinks();
           case PathResult.Found(int[] pathLinks) -> pathLinks;
           case PathResult.FoundPair(int[] primary, int[] standby) -> Ints.concat(primary, standby);
-          case null, default -> new int[0];
+          default -> new int[0];
         };
     return findTransitShortage(links, search.bandwidthMbps());
   }
@@ -242,9 +245,9 @@ final class RefusalAnalysis {
     IntSet blockingLinks = findBlockingLinks(widest);
     blockingLinks.forEach(link ->
         details.addBlockingLinks(encodeLink(selectFullDirection(link, search.bandwidthMbps()))));
-    // The refused search also meets full switches through which no path has the bandwidth.
+    int[] widePath = findWidePath(search.bandwidthMbps());
     String transitShortageCause =
-        findWidePath(search.bandwidthMbps()) == null ? null : transitShortage;
+        widePath == null ? null : findTransitShortage(widePath, search.bandwidthMbps());
     String message = describeMissingCapacity(transitShortageCause);
     return new ApiException(
             Reason.NO_CAPACITY,

@@ -125,7 +125,8 @@ record WriteSearch(
                 ? new PathResult.Found(Routes.getLinks(found.route()))
                 : new PathResult.NoCapacity(new int[0]),
             isDryRun ? List.of(found.route()) : List.of(),
-            /* blockingSwitchId= */ null);
+            /* blockingSwitchId= */ null,
+            /* wideLinks= */ new int[0]);
   }
 
   private long getContendedMbps(int link) {

@@ -40,6 +40,7 @@ public final class SentinelPool implements RevalidationSignals {
 
   private static final long REFUSAL_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int TIMEOUTS_BEFORE_WARNING = 3;
+  private static final long DELETION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** The switch's table entries, which the sentinels share with all other rules. */
   public interface Entries {
@@ -106,6 +107,7 @@ public final class SentinelPool implements RevalidationSignals {
   private int loopEndBarrierXid;
   private long lastRevision;
   private long pauseEndNanos;
+  private long deletionReportEndNanos;
   private boolean refusesAdditions;
   private boolean refusesExpiry;
   private int timeoutCount;
@@ -127,6 +129,7 @@ public final class SentinelPool implements RevalidationSignals {
     this.entries = entries;
     pipeline = channel.getPipeline();
     pauseEndNanos = scheduler.getNanos();
+    deletionReportEndNanos = pauseEndNanos;
     lastRevision = HashCommon.murmurHash3(HashCommon.murmurHash3(epoch) + pauseEndNanos) >>> 17;
   }
 
@@ -392,7 +395,17 @@ public final class SentinelPool implements RevalidationSignals {
     boolean isExpiry =
         sentinel == expiringSentinel && removed.reason() == RuleRemoved.Reason.IDLE_TIMEOUT;
     timeoutCount = isExpiry ? 0 : timeoutCount;
+    if (!isExpiry
+        && sentinel != loopEndSentinel
+        && scheduler.getNanos() - sentinel.idleSinceNanos < 2 * SentinelPacer.MATURITY_NANOS) {
+      deletionReportEndNanos = scheduler.getNanos() + DELETION_REPORT_NANOS;
+    }
     completeRequest(sentinel, isExpiry || sentinel == loopEndSentinel);
+  }
+
+  /** Returns whether another writer has recently deleted a sentinel that was hardly usable yet. */
+  public boolean losesNewSentinels() {
+    return scheduler.getNanos() - deletionReportEndNanos < 0;
   }
 
   /** Takes {@code sentinel} as absent. If it is not, its next addition overwrites it. */

@@ -114,6 +114,11 @@ public final class ForeignRuleAudit {
 
   private void updateCondition() {
     String problem = report.describeProblem(this::isLinkPort);
+    if (owned.getRules().losesNewSentinels()) {
+      problem =
+          "loses its sentinels to another writer, which delays confirmations"
+              + (problem == null ? "" : ", and " + problem);
+    }
     if (problem == null) {
       owned.clearCondition(SwitchCondition.FOREIGN_RULE);
     } else {

@@ -621,6 +621,11 @@ public final class RuleTable {
     getAttachment().cache().runWhenRevalidated(task);
   }
 
+  /** See {@link SentinelPool#losesNewSentinels}. */
+  boolean losesNewSentinels() {
+    return attachment != null && attachment.sentinels().losesNewSentinels();
+  }
+
   boolean hasFreeRuleEntry() {
     return getAttachment().reconciler().getOccupancy(TableKind.RULES).getFreeCount() > 0;
   }

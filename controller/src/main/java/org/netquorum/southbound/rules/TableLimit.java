@@ -4,6 +4,7 @@ import static org.netquorum.model.TableKind.NO_LIMIT;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.SwitchCondition;
 import org.netquorum.model.TableKind;
@@ -27,8 +28,8 @@ final class TableLimit {
   /** Probes of a limit take this fraction of the switch's time, within those bounds. */
   private static final int PROBE_TIME_DIVISOR = 20;
 
-  /** A limit that is further away is probed once the table has filled. */
-  private static final int MAX_PROBE_COUNT = 16_384;
+  /** A probe that takes longer has waited for the switch or a connection, which costs neither. */
+  private static final long MAX_NANOS_PER_PROBE_ENTRY = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final OwnedSwitchState owned;
   private final RuleContext context;
@@ -128,8 +129,10 @@ final class TableLimit {
   private void startProbe(long startNanos) {
     passedProbe = null;
     int probedLimit = learned;
-    long distance = learned + 1L - reconciler.getOccupancy(kind).getInstalledCount();
-    boolean reachesLimit = learned < declared && distance <= MAX_PROBE_COUNT;
+    LongSupplier distance =
+        () -> probedLimit + 1L - reconciler.getOccupancy(kind).getInstalledCount();
+    boolean reachesLimit =
+        learned < declared && distance.getAsLong() <= CapacityProbe.MAX_ENTRY_COUNT;
     if (untestedTables.isEmpty()) {
       untestedTables =
           kind == TableKind.RULES ? owned.getRules().getPipeline().listPathTables() : List.of(0);
@@ -141,16 +144,18 @@ final class TableLimit {
               reconciler,
               kind,
               untestedTables.getFirst(),
-              reachesLimit ? (int) Math.max(1, distance) : 1,
+              reachesLimit ? distance : () -> 0,
               acceptedCount -> finishProbe(startNanos, probedLimit, acceptedCount));
     }
   }
 
   private void finishProbe(long startNanos, int probedLimit, int acceptedCount) {
     probeEndNanos = context.scheduler().getNanos();
+    long busyNanos =
+        Math.min(probeEndNanos - startNanos, MAX_NANOS_PER_PROBE_ENTRY * (acceptedCount + 1));
     probePauseNanos =
         Math.clamp(
-            PROBE_TIME_DIVISOR * (probeEndNanos - startNanos),
+            PROBE_TIME_DIVISOR * busyNanos,
             MIN_PROBE_PAUSE_NANOS,
             MAX_PROBE_PAUSE_NANOS);
     CapacityProbe finished = probe;
