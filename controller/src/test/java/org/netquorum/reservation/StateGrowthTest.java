@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.protobuf.ByteString;
@@ -13,13 +14,17 @@ import org.junit.jupiter.api.Test;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Topology;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.model.DemandOptions.Protection;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.ReservationTable;
 import org.netquorum.reservation.inventory.InventoryUpdate;
+import org.netquorum.reservation.request.WriteRequest;
 import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.Proposal;
+import org.netquorum.reservation.wire.Request;
 
 /** Every decision that adds bytes fits the smallest heap, and a full state is still restored. */
 class StateGrowthTest {
@@ -88,6 +93,27 @@ class StateGrowthTest {
     cluster.leader.startLeadership();
     setLinkState(RING_SIZE, LinkState.UP);
     assertEquals(1, cluster.getBookedMbps(RING_SIZE));
+  }
+
+  /** Only the leader checks the memory for a record with a standby path. */
+  @Test
+  void brokenPathWithAnUnconfirmedStandbyIsDownIfNoDetourFits() {
+    cluster.heapBytes = 8L << 30;
+    cluster.confirmsIngress = false;
+    DemandOptions options = DemandOptions.DEFAULT.withProtection(Protection.STANDBY);
+    var _ =
+        cluster.submit(
+            1,
+            Request.Kind.RESERVE,
+            "protected",
+            0,
+            1,
+            new WriteRequest.Endpoints("s2", "s3", 1000, null, options));
+    cluster.advanceMillis(100);
+    assertNotNull(cluster.getState().findRecord("protected").getStandbyPath());
+    cluster.limitHeap(-500_000);
+    setLinkState(2, LinkState.DOWN);
+    assertEquals(Phase.DOWN, cluster.getState().findRecord("protected").phase());
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
@@ -246,6 +247,23 @@ class TableLimitTest {
         assertNoCapacity(cluster.reserve(1, "r2", "a", "b", 1)).contains("a learned max_rules"));
     learnLimit(switchIndex, TableKind.NO_LIMIT);
     assertEquals("b", reserve("r2"));
+  }
+
+  /** OUTAGE-481: the shared egress rules need no entry, but the source confirms slowly. */
+  @Test
+  void evictedPathReturnsOnlyAfterItsEvictionIsConfirmed() {
+    cluster.linkStates.mtuBytes = PathOverhead.MAX_MTU_BYTES;
+    reserve("r0");
+    learnLimit(getInventory().findSwitch("d"), getBookedCount("d", TableKind.RULES) - 1);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(4000);
+    long revision = cluster.getState().findRecord("r0").revision();
+    cluster.advanceMillis(15_000);
+    assertEquals(revision, cluster.getState().findRecord("r0").revision());
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(1000);
+    assertEquals("c", getTransitSwitch("r0"));
   }
 
   private void learnLimit(int switchIndex, int limit) {

@@ -29,8 +29,13 @@ import org.netquorum.api.Topology;
 import org.netquorum.model.SentinelBudget;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchTables;
+import org.netquorum.southbound.openflow.FlowMatch;
+import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.PurgeRules;
 import org.netquorum.southbound.openflow.TestRules;
+import org.netquorum.southbound.openflow.TransitRules;
+import org.netquorum.switchmodel.SwitchModel;
 
 /**
  * Whole controllers on small flow tables, in virtual time. Paths from a to b cross x, whose links
@@ -48,6 +53,8 @@ class FullTableRecoveryTest {
 
   /** Paths with segments share their rules, so they fill no transit or egress table. */
   private boolean allowsSegments;
+
+  private boolean isOpenVSwitch;
 
   /** Each switch of {@code limitedIds} holds only a few rules besides the static ones. */
   private void startCluster(boolean isDeclared, String... limitedIds) {
@@ -85,6 +92,12 @@ class FullTableRecoveryTest {
       dataPlane.getCabling().setMtu(dataPlane.getSourcePort(2 * link), 1504);
     }
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
+      if (isOpenVSwitch) {
+        simulatedSwitch
+            .getTables()
+            .model
+            .setOpenVSwitchVersion(SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION);
+      }
       simulatedSwitch.setControllers(List.of(1, 2, 3));
       simulatedSwitch.dialControllers();
     }
@@ -194,6 +207,13 @@ class FullTableRecoveryTest {
     });
   }
 
+  /** Omits the sentinels and the purge rule, which keep changing. */
+  private List<FlowRule> listStaticRules(String id) {
+    return getSwitch(id).getTables().listAllRules().stream()
+        .filter(rule -> rule.hasCookieOf(0) && PurgeRules.findIndex(rule.getKey()) < 0)
+        .toList();
+  }
+
   private void deleteStaticRules(String id) {
     var tables = getSwitch(id).getTables();
     tables.listAllRules().stream()
@@ -233,11 +253,25 @@ class FullTableRecoveryTest {
         getSwitch("b").getTables().listAllRules().contains(TestRules.PIPELINE.createHandoffRule()));
   }
 
-  @Test
-  void newOwnerLeavesTheFreedEntriesOfADestinationToItsRestorations() {
+  /** OUTAGE-80. Release 0.4.0 wrote all static rules of Open vSwitch but the optional ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newOwnerLeavesTheFreedEntriesOfADestinationToItsRestorations(boolean hasRequiredRules) {
+    isOpenVSwitch = hasRequiredRules;
     startCluster(/* isDeclared= */ false);
     reservePaths(7);
-    upgradeWithFullTable("b");
+    var tables = getSwitch("b").getTables();
+    List<FlowRule> staticRules = listStaticRules("b");
+    if (hasRequiredRules) {
+      restartControllers(() -> {
+        staticRules.stream()
+            .filter(rule -> TransitRules.isOptionalRule(TestRules.PIPELINE, rule))
+            .forEach(rule -> tables.loseRule(rule.getKey()));
+        shrinkTable("b", 0);
+      });
+    } else {
+      upgradeWithFullTable("b");
+    }
     DataPlane dataPlane = deployment.getDataPlane();
     dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
     dataPlane.setLinkCut(FIRST_LINK_OF_Y, true);
@@ -248,8 +282,26 @@ class FullTableRecoveryTest {
     assertAllDeliverThroughY();
     shrinkTable("b", 100);
     deployment.getEvents().runFor(15_000);
-    assertTrue(
-        getSwitch("b").getTables().listAllRules().contains(TestRules.PIPELINE.createHandoffRule()));
+    assertTrue(tables.listAllRules().containsAll(staticRules));
+  }
+
+  /** A lost rule that traffic depends on is no refused one, however full the table is. */
+  @Test
+  void listingRepairsTheDeletedProbeRulesOfAnOverbookedDestination() {
+    startCluster(/* isDeclared= */ false);
+    shrinkTable("b", 1);
+    IntStream.range(0, 6)
+        .mapToObj(index -> startReserve("r" + index, ReservationState.COMMITTED))
+        .toList()
+        .forEach(ClientCall::awaitResponse);
+    deployment.getEvents().runFor(15_000);
+    var tables = getSwitch("b").getTables();
+    List<FlowRule> staticRules = listStaticRules("b");
+    tables.listAllRules().stream()
+        .filter(rule -> rule.priority() == Pipeline.PROBE_PRIORITY + 1)
+        .forEach(rule -> tables.loseRule(rule.getKey()));
+    deployment.getEvents().runFor(15_000);
+    assertTrue(tables.listAllRules().containsAll(staticRules));
   }
 
   @Test
@@ -306,6 +358,26 @@ class FullTableRecoveryTest {
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
     deployment.getEvents().runFor(22_000);
     assertAllDeliverThroughY();
+  }
+
+  @Test
+  void dropRuleTakesAFreedEntryOfADestinationWhoseForeignRuleForwardsLabels() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(3);
+    var tables = getSwitch("b").getTables();
+    restartControllers(() -> {
+      deleteStaticRules("b");
+      tables.putRule(TestRules.createForeignRule(0, 1, 0, FlowMatch.ANY));
+      shrinkTable("b", 0);
+    });
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(22_000);
+    assertTrue(tables.listAllRules().stream().anyMatch(Pipeline::isMplsDropRule));
+    assertEquals(
+        2,
+        readReservations().stream()
+            .filter(reservation -> reservation.getState() == ReservationState.INSTALLED)
+            .count());
   }
 
   /** OUTAGE-481: without sentinels, a confirmation takes longer than the wait for an eviction. */
