@@ -111,7 +111,7 @@ class StateGrowthTest {
             new WriteRequest.Endpoints("s2", "s3", 1000, null, options));
     cluster.advanceMillis(100);
     assertNotNull(cluster.getState().findRecord("protected").getStandbyPath());
-    cluster.limitHeap(-500_000);
+    cluster.heapBytes = FIXED_BYTES + 1000;
     setLinkState(2, LinkState.DOWN);
     assertEquals(Phase.DOWN, cluster.getState().findRecord("protected").phase());
   }

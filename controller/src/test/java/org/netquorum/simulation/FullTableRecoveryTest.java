@@ -29,6 +29,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.model.SentinelBudget;
 import org.netquorum.model.TableKind;
 import org.netquorum.southbound.SwitchTables;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
@@ -299,7 +300,7 @@ class FullTableRecoveryTest {
     List<FlowRule> staticRules = listStaticRules("b");
     tables.listAllRules().stream()
         .filter(rule -> rule.priority() == Pipeline.PROBE_PRIORITY + 1)
-        .forEach(rule -> tables.loseRule(rule.getKey()));
+        .forEach(rule -> tables.executeMessage(new DeleteRule(rule.getKey())));
     deployment.getEvents().runFor(15_000);
     assertTrue(tables.listAllRules().containsAll(staticRules));
   }

@@ -436,7 +436,7 @@ public final class RuleTable {
     ingresses.values().forEach(IngressEntry::onListed);
     // A switch without any rule has restarted, and gets its static rules first.
     if (!rules.isEmpty()) {
-      withholdStaticRules(reconciler);
+      withholdStaticRules(reconciler, /* sentinelCount= */ actual.rules.size() - rules.size());
     }
     List<RuleEntry> entries = streamEntries().filter(entry -> !entry.isWithheld()).toList();
     // Unclaimed rules go first, since a missing rule may need their table entries.
@@ -458,9 +458,10 @@ public final class RuleTable {
    * them, so they are the missing ones that do not fit beside the booked rules, and that no working
    * traffic depends on.
    */
-  private void withholdStaticRules(Reconciler reconciler) {
+  private void withholdStaticRules(Reconciler reconciler, int sentinelCount) {
     int staticLimit =
         reconciler.getOccupancy(TableKind.RULES).getLimit().get()
+            - sentinelCount
             - context.pathRuleCounts().applyAsInt(switchIndex);
     if (getStaticRules().getCount() <= staticLimit || !isOverbooked()) {
       return;
