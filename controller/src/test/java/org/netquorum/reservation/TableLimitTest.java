@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.AccessPort;
 import org.netquorum.api.Link;
@@ -23,7 +24,6 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.PathOverhead;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.reservation.request.WriteRequest;
@@ -249,14 +249,16 @@ class TableLimitTest {
     assertEquals("b", reserve("r2"));
   }
 
-  /** OUTAGE-481: the shared egress rules need no entry, but the source confirms slowly. */
-  @Test
-  void evictedPathReturnsOnlyAfterItsEvictionIsConfirmed() {
-    cluster.linkStates.mtuBytes = PathOverhead.MAX_MTU_BYTES;
+  /** OUTAGE-481: the source confirms slowly, and the restoration shows the limit. */
+  @ParameterizedTest
+  @CsvSource({"a, METERS", "d, METERS", "d, RULES"})
+  void evictedPathReturnsOnlyAfterItsEvictionIsConfirmed(String fullId, TableKind kind) {
     reserve("r0");
-    learnLimit(getInventory().findSwitch("d"), getBookedCount("d", TableKind.RULES) - 1);
+    cluster.await(cluster.reserve(1, "other", "d", "c", 1));
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    learnLimit(getInventory().findSwitch(fullId), kind, getBookedCount(fullId, kind) - 1);
     cluster.advanceMillis(4000);
     long revision = cluster.getState().findRecord("r0").revision();
     cluster.advanceMillis(15_000);
@@ -267,14 +269,18 @@ class TableLimitTest {
   }
 
   private void learnLimit(int switchIndex, int limit) {
+    learnLimit(switchIndex, TableKind.RULES, limit);
+  }
+
+  private void learnLimit(int switchIndex, TableKind kind, int limit) {
     cluster
         .replicas
         .getLast()
         .manager
         .getTableLimitListener()
-        .onTableLimitLearned(switchIndex, TableKind.RULES, limit);
+        .onTableLimitLearned(switchIndex, kind, limit);
     cluster.advanceMillis(50);
-    assertEquals(limit, cluster.getState().getLearnedLimit(switchIndex, TableKind.RULES));
+    assertEquals(limit, cluster.getState().getLearnedLimit(switchIndex, kind));
   }
 
   /** Declares the lowest limit that leaves {@code freeCount} rules for new reservations. */

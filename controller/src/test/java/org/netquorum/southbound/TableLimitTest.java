@@ -217,7 +217,7 @@ class TableLimitTest {
     limitTable(TableKind.RULES, 5);
     List<Integer> slots = reservePaths(TableKind.RULES, 6);
     fixture.events.runFor(500);
-    fixture.deactivate(slots.getLast(), Phase.RELEASED);
+    slots.subList(4, 6).forEach(slot -> fixture.deactivate(slot, Phase.RELEASED));
     fixture.events.runFor(10_000);
     target.prioritizesEchoes = true;
     target.nanosPerCommand = 1_500_000_000;

@@ -68,9 +68,8 @@ final class EndpointNeeds {
         && direction.paths().stream()
             .anyMatch(path -> path.revision() > direction.confirmedRevision())) {
       // Until its eviction is confirmed, the next path would be evicted too, and so on without end.
-      addEntryIfOverbooked(demand.source(), TableKind.METERS);
-      addEntryIfOverbooked(demand.destination(), TableKind.METERS);
-      addEntryIfOverbooked(demand.destination(), TableKind.RULES);
+      addMeterIfOverbooked(demand.source());
+      addMeterIfOverbooked(demand.destination());
     }
     if (direction.listHeldPaths().size() == 1) {
       addEntry(demand.source(), TableKind.METERS);
@@ -91,9 +90,9 @@ final class EndpointNeeds {
     entryCounts.merge(new TableKey(switchIndex, kind), 1, Integer::sum);
   }
 
-  private void addEntryIfOverbooked(int switchIndex, TableKind kind) {
-    if (bookings.getTables().isOverbooked(switchIndex, kind)) {
-      addEntry(switchIndex, kind);
+  private void addMeterIfOverbooked(int switchIndex) {
+    if (bookings.getTables().isOverbooked(switchIndex, TableKind.METERS)) {
+      addEntry(switchIndex, TableKind.METERS);
     }
   }
 
