@@ -14,5 +14,8 @@ and `ExactAdmission` failed. The message named the learned limit. This was not r
 
 The pause is at most 60 s, and the next probe can be inconclusive too.
 
-**Not fixed.** It was found after the release's last change of behavior. A probe that the switch accepts in full should continue until it exceeds the limit or is refused.
-The checker is unchanged, so the seed still fails on that commit.
+**Fix.** A probe that the switch accepts in full adds entries until it exceeds the limit or is refused, up to 16,384 in all. And the pause counts at most 10 ms of the probe's duration per entry, so a wait does not prolong it.
+
+**Cost.** A switch that needs more than 10 ms per addition spends more than a twentieth of its time on probes.
+
+**Tests.** `TableLimitTest.probeThatDeletionsPrecedeContinuesUntilItExceedsTheLimit` and `refusedProbeThatWaitedForTheSwitchDoesNotDelayTheNextOne`. The seed was not run again.

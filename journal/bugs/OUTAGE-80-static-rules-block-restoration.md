@@ -54,6 +54,28 @@ The refusal stays reported, which is what admits restorations over unverified li
 
 **What remains.** A new owner has seen no refusal, so it writes the static rules first. And admission takes no path through an overbooked transit switch, although the booked static rules are not on it.
 
-Both remainders are now expected failures of `FullTableRecoveryTest`. A new owner could withhold each missing static rule of an overbooked switch that still holds its drop rule.
-That was not built: a listing does not show whether a rule was refused or deleted by another writer, and a deleted handoff or segment entry rule would then stay away, which stops working traffic.
-The log would have to record the refusal beside the learned limit.
+## A new owner
+
+A listing does not show whether a rule was refused or deleted by another writer, and a deleted handoff or segment entry rule that stayed away would stop working traffic.
+The log need not record the refusal, though: it suffices to ask whether anything depends on the missing rule. A new owner treats missing static rules as refused if all of this holds:
+
+| Condition | Without it |
+|---|---|
+| The static rules, the held sentinels and the booked rules of paths exceed the limit | A deleted host filter would stay away on a switch that is overbooked only by absent gates and sentinels |
+| The listing has a rule of netquorum | A restarted switch would get no static rules |
+| Only optional rules are missing, as after 0.4.0; or no link has been told that the switch returns probes, and it has no shared or Ethernet rule, as after 0.3.0 | Deleted probe and segment rules would stay away |
+
+Gates and port rules are always written, and so are the handoff and drop rules while a foreign rule depends on them.
+In `FullTableRecoveryTest`, 7 of 7 paths return after a restart of all controllers, with the rules of either release. The first version did not count the sentinels, and restored 1 of 7 with those of 0.4.0.
+
+## Still open: transit switches
+
+A `DOWN` reservation books nothing in transit, so the static rules get those entries, and a switch loses as many entries for paths as it has static rules. These options were compared by reasoning; none was built.
+
+| Option | Result |
+|---|---|
+| Log the number of withheld static rules, and let moves use that many entries | Needs version 5, and a second kind of refusal in the view, since paths avoid a refusing switch. It helps only until enough paths have left for all static rules to fit |
+| Report a learned limit that includes them | Needs no version, but the switch is then not overbooked, which is what withholds them |
+| Delete static rules for a restoration | Gives up host filters and the verification of links for good, on every full switch |
+
+A destination that 0.3.0 left without any rule, because all its reservations are `DOWN`, looks restarted to a new owner, and gets its static rules first.
