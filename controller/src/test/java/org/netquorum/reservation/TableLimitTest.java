@@ -3,7 +3,6 @@ package org.netquorum.reservation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.io.IOException;
 import java.util.List;

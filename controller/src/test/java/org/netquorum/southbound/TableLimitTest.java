@@ -3,7 +3,6 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.model.TableKind.NO_LIMIT;
 
 import java.util.ArrayList;

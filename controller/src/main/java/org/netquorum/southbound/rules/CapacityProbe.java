@@ -83,9 +83,9 @@ final class CapacityProbe {
   }
 
   /**
-   * Starts the test, whose rules go to {@code flowTable}. {@code missingCount} supplies the
-   * further entries that exceed the tested limit, and {@code listener} gets the number of entries
-   * that the switch accepted.
+   * Starts the test, whose rules go to {@code flowTable}. {@code missingCount} supplies the further
+   * entries that exceed the tested limit, and {@code listener} gets the number of entries that the
+   * switch accepted.
    */
   CapacityProbe(
       OwnedSwitchState owned,

@@ -183,8 +183,7 @@ final class HopEntry extends RuleEntry {
   }
 
   boolean needsSegmentRules() {
-    HopRule target = getTarget();
-    return target != null && target.needsSegmentRules();
+    return getTarget() instanceof HopRule rule && rule.needsSegmentRules();
   }
 
   private boolean holdsRule(HopRule rule) {

@@ -65,7 +65,8 @@ final class PurgeEntry extends RuleEntry implements FlowCache {
 
   @Override
   public void runWhenRevalidated(Runnable task) {
-    if (waits.isEmpty() && (!isEnabled || isRefused || isWithheld() || purgedCount == changeCount)) {
+    if (waits.isEmpty()
+        && (!isEnabled || isRefused || isWithheld() || purgedCount == changeCount)) {
       cache.runWhenRevalidated(task);
     } else {
       waits.add(new Wait(changeCount, task));

@@ -454,9 +454,9 @@ public final class RuleTable {
   }
 
   /**
-   * Treats the static rules that an earlier owner has withheld as refused. The listing does not name
-   * them, so they are the missing ones that do not fit beside the booked rules, and that no working
-   * traffic depends on.
+   * Treats the static rules that an earlier owner has withheld as refused. The listing does not
+   * name them, so they are the missing ones that do not fit beside the booked rules, and that no
+   * working traffic depends on.
    */
   private void withholdStaticRules(Reconciler reconciler, int sentinelCount) {
     int staticLimit =

@@ -154,10 +154,7 @@ final class TableLimit {
     long busyNanos =
         Math.min(probeEndNanos - startNanos, MAX_NANOS_PER_PROBE_ENTRY * (acceptedCount + 1));
     probePauseNanos =
-        Math.clamp(
-            PROBE_TIME_DIVISOR * busyNanos,
-            MIN_PROBE_PAUSE_NANOS,
-            MAX_PROBE_PAUSE_NANOS);
+        Math.clamp(PROBE_TIME_DIVISOR * busyNanos, MIN_PROBE_PAUSE_NANOS, MAX_PROBE_PAUSE_NANOS);
     CapacityProbe finished = probe;
     probe = null;
     if (acceptedCount > 0 && !reconciler.getRefusals().hasRefusal(getCondition())) {
