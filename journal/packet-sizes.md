@@ -32,4 +32,4 @@ The API's `verified_mtu` is unchanged.
 Only a link that restricts segments is measured in every round. A report has up to one more byte per port.
 
 **What remains.** On a link for jumbo packets other than 9,000 bytes, a new reservation needs the documented 12 bytes, and so does one that returns from `DOWN`, which has forgotten its form. No fault shows a lack of them.
-A link that is [raised](bugs/LOSS-640-jumbo-packets.md) is noticed in the next round. One that is lowered from 9242 or more to 1526 or more is measured again only after a carrier loss or a change of owner. A new link of 9004 can get segments in its first 250 ms; they convert back after 10 s.
+A link that is [raised](bugs/LOSS-640-jumbo-packets.md) is noticed in the next round. One that is lowered from 9242 or more to 1526 or more is noticed within four rounds. A new link of 9004 can get segments in its first 250 ms; they convert back after 10 s.

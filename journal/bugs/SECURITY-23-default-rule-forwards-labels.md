@@ -13,7 +13,23 @@
 
 **Cost.** One table entry on such switches, which a reservation can lose to it ([OUTAGE-65](OUTAGE-65-drop-rule-takes-freed-entry.md)). Other writers' MPLS traffic needs a rule in table 0 that names MPLS, and is dropped until the owner has listed that rule.
 
-**What remains.** OpenFlow 1.3 does not announce a new foreign rule, so it is uncovered until the next listing. A full table refuses the drop rule, which then competes for free entries like the rule of a confirmed path.
-A foreign rule that names MPLS is trusted, and a rule without an Ethernet type that is not below all of those is only reported. `UnknownLabelTest` asserts both reports.
+## Rules above the drop rule, and rules that push labels
 
-`UnknownLabelTest.foreignRuleAboveTheDropRuleGetsUnknownLabels` is the expected failure for a foreign rule that outranks the drop rule. No priority is left above 65535, and netquorum deletes no foreign rule unasked.
+**Fix (cluster version 5).** A foreign rule of table 0 that outranks the drop rule, does not name MPLS and outputs to a link gets a *label filter*: a drop rule with its match and the type MPLS, one priority higher (`LabelFilters`).
+That takes exactly the MPLS packets of the foreign rule, so it needs no knowledge of the rules below. `move-foreign-rules` gives such a rule no MPLS entry rule, which would open the leak again.
+Raising the drop rule itself was rejected, since it would outrank the entry rules and then the reservations.
+
+Nothing of netquorum's runs after the handoff table, and the neighbor cannot tell a pushed label from a reservation's. So `LabelLeaks` only reports: it follows the packets of each MPLS entry rule and of each rule that pushes a label through the foreign tables,
+and `status` names a rule that can output them to a link. `NORMAL`, a flood, a register and a group count as a link. That includes the manual's own entry rule beside its `NORMAL`, which had been silent.
+
+**Tests.** `UnknownLabelTest`, and `IsolationContract.foreignRuleAboveTheDropRuleSendsNoLabelOntoALink` with real packets. `entryRuleWorksAtOnceOnAFullTable` now outputs to a host instead of `NORMAL`, since it asserts an empty status.
+
+**Cost.** Up to 16 entries that admission does not book, like the foreign rules themselves.
+
+## What remains
+
+- OpenFlow 1.3 does not announce a new foreign rule, so it is neither filtered nor reported until the next listing, about 5 s later.
+- A rule gets no filter at 65535, which nothing outranks, or where the filter would compete with another rule: at or just below 40000, 40001, 45000, 50000, 50001 and 65535, or just below another foreign rule.
+  Nor does one that matches metadata or registers, or reaches a link only through a further table or a group. `status` reports each as misplaced. Expected failure: `UnknownLabelTest.foreignRuleOfTheHighestPriorityGetsUnknownLabels`.
+- A rule that names MPLS or pushes a label is only reported. The report misses a push inside a group, and an output that an earlier table wrote to the action set.
+- A full table refuses the drop rule, which then competes for free entries like the rule of a confirmed path.

@@ -24,14 +24,40 @@ The port rules are booked while the switch has any portless reservation.
 
 **Cost.** One entry per restricted port on such a switch, and a second lookup per cached flow of those ports.
 
-**What remains.**
+## Packets from links
 
-- Only Open vSwitch can search a table twice. Other switches drop all MPLS of a restricted port, and their portless IPv4 rules stay open (SECURITY-611 in the known issues).
+An independent model tester of the data plane put `NORMAL` in the handoff table of a tenant's switch. 50 of 50 packets then crossed another tenant's portless reservation at the neighbor, whose rule matched link ports too.
+
+**Fix (cluster version 5).** Once any tenant lists an endpoint, the links of a switch with a portless IPv4 reservation are restricted too. A rule per link sets bit 46 for its IPv4 packets, and the portless rules match that bit as 0.
+Such packets reach the handoff table, or a reservation that names the link's port. Binding labels need no link rules, since the neighbor drops its hosts' labels ([SECURITY-23](SECURITY-23-default-rule-forwards-labels.md)).
+
+| Option | Why not |
+|---|---|
+| Link rules on every switch | An entry per link in clusters that have nobody to isolate |
+| One bit for ports and links | A tenant whose portless reservation is older than its endpoints would lose its own port |
+| The entry that each link books for its gate | A gate would wait for that entry, and a gated link would be open |
+
+**Tests.** `HostIsolationTest.foreignRuleForwardsNoHostIntoAReservationOfTheNeighbor` replaces the expected failure. The contract's test has the case with real packets.
+
+**Cost.** One entry per link on such a switch, and a second lookup per cached IPv4 flow of a link. Traffic that other writers route over a link to a portless reservation no longer enters it; the manual had promised only access ports.
+
+## Other switches
+
+Only Open vSwitch can search a table twice. Elsewhere, a *bypass rule* per restricted port and link hands its IPv4 packets off, and the rules that name such a port are raised above it, to the priorities from 45001.
+`PortBypass` orders the conversion: narrower matches first and the bypass rule last, and the reverse on the way back. A rule is raised because its port is restricted, not because a portless reservation exists, so no tenant can cause a conversion.
+
+One exception per portless rule and port would have needed no conversion. But admission does not know a switch's make, so it would have had to book that product on Open vSwitch too.
+
+**Tests.** The four tests of `HostIsolationTest` whose names start with `standardSwitch` and concern IPv4. One traces six nested prefixes after each command of both conversions. No such hardware was available.
+
+**Cost.** A switch with both binding labels and portless IPv4 matches books two entries per restricted port. Open vSwitch uses one.
+
+## What remains
+
+- A bypass rule would also take the packets of a foreign rule in table 0. A switch other than Open vSwitch therefore has none while it has such a rule, which `status` reports.
+  Expected failure: `HostIsolationTest.standardSwitchWithAForeignRuleInTableZeroIsolatesNoIpv4Packets`.
 - A change of endpoints reaches the switch shortly after its reply, not before.
-- One bit serves all tenants. A tenant that lost the whole switch but kept a port loses that port in its old portless reservations, if another tenant has a port there.
-- Another writer's rule that forwards a restricted port's IPv4 packets to another switch makes them that switch's traffic.
-  An independent model tester of the data plane showed it on Open vSwitch: with `NORMAL` in the handoff table, 50 of 50 packets crossed another tenant's portless reservation at the neighbor, whose rule matches link ports too.
-  Expected failure: `HostIsolationTest.foreignRuleForwardsARestrictedPortIntoAReservationOfTheNeighbor`.
+- One bit serves all tenants. A tenant that lost the whole switch but kept a port loses that port in its old portless reservations, if another tenant has a port there. On other switches, its rules that name the port also outrank its longer portless prefixes.
 
-**A later review** built neither remainder. Treating link ports as restricted closes the second, but takes a static rule per link, and ends all portless IPv4 reservations' traffic that other writers route to their source.
-The first needs one rule per restricted port between the rules that name a port and those that do not, so it changes the priority of every IPv4 ingress rule, on switches that no test can run.
+**Not a bug: a tenant without endpoints.** Its host does send into the portless reservations of `default`. Both may reserve on every unlisted port, so no port is known to be the host's, and the manual now says that those ports are shared.
+Taking a port for a tenant's once its reservation names it would be worse: one reservation for an unused VLAN would cut any host off from the portless reservations of `default`.

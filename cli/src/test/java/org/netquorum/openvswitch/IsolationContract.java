@@ -81,6 +81,29 @@ abstract class IsolationContract extends ServiceContract {
     assertDeliveredFromH4("h1", createFrame(VLAN_7));
   }
 
+  /** Regression test of SECURITY-23. */
+  @Test
+  void foreignRuleAboveTheDropRuleSendsNoLabelOntoALink() throws Exception {
+    int label =
+        client.reserve(createRequest("neighbor", 1).setSource("s2").build()).getBindingLabel();
+    addForeignRule(
+        "s1",
+        "priority=42000,in_port=%d,dl_dst=00:00:00:00:00:00/01:00:00:00:00:00,actions=output:1"
+            .formatted(H4_PORT));
+    addForeignRule("s1", "table=100,in_port=12,ip,actions=push_mpls:0x8847,output:1");
+    waitUntil(
+        () -> countMatching(network.listStaticRules("s1"), "priority=42001"), count -> count == 1);
+    // The reply follows a revalidation.
+    reservePath("later", 1, TO_H2);
+    try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(label), 70)) {
+      waitUntil(() -> countPackets("s1", "table=0,priority=42001"), count -> count >= 10);
+    }
+    assertEquals(0, countPackets("s2", "table=0,priority=40001"));
+    waitUntil(
+        () -> client.getStatus().getProblemsList().toString(),
+        problems -> problems.contains("can send labels onto a link: table 100"));
+  }
+
   /** Regression test of SECURITY-615 and of the BFD address of SECURITY-616. */
   @Test
   void handoffTableGetsNoFrameThatALinkWouldTakeForItsOwn() throws Exception {

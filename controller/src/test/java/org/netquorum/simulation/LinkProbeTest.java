@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.api.LinkStatus.Verification.MISCABLED;
 import static org.netquorum.api.LinkStatus.Verification.SUSPECT;
 import static org.netquorum.api.LinkStatus.Verification.VERIFIED;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -156,6 +157,20 @@ class LinkProbeTest {
     cabling.setMtu(new PortId(0, 1), 9004);
     deployment.getEvents().runFor(220_000);
     assertEquals(2, dataPlane.tracePacket(reservation).pathRules().size());
+  }
+
+  /** The link has 4 bytes more than the packets of 9,100 bytes that its hosts may send. */
+  @Test
+  void linkForJumboPacketsOfAnotherSizeGetsSegmentsWithoutAFault() {
+    cabling.setMtu(new PortId(0, 1), 9104);
+    startVerifiedNetwork();
+    deployment.getEvents().runFor(10_000);
+    PacketTrace trace = dataPlane.tracePacket(reservePath(100_000));
+    assertEquals(List.of(), getReservation().getFaultsList());
+    expectFailure(
+        "LOSS-640",
+        "expected: <2> but was: <3>",
+        () -> assertEquals(2, trace.pathRules().size(), "rules of a path with one label"));
   }
 
   /** WRONG-641. */

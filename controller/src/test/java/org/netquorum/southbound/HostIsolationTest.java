@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.netquorum.model.TrafficMatch;
 import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.openflow.Action;
 import org.netquorum.southbound.openflow.Dialect;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
@@ -34,6 +36,16 @@ class HostIsolationTest {
   private static final int ADDRESS = 0x0a000001;
   private static final RestrictedPorts OTHER_TENANT =
       new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of("other")));
+  private static final FlowRule HANDOFF_RULE =
+      new FlowRule(
+          /* table= */ 100,
+          1,
+          FlowMatch.ANY,
+          0,
+          List.of(new Instruction.ApplyActions(new Action.Output(20))),
+          0,
+          0,
+          0);
 
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeSwitch source = fixture.getSwitch(0);
@@ -110,13 +122,93 @@ class HostIsolationTest {
     assertFalse(isForwarded(slot, RESTRICTED_PORT));
   }
 
-  /** Asserts the symptom of the known issue SECURITY-611. */
   @Test
-  void standardSwitchGivesTheIpv4PacketsOfARestrictedPortToAnotherTenant() {
+  void standardSwitchHandsOffTheIpv4PacketsOfRestrictedPortsAndLinks() {
     source.restrictedPorts = OTHER_TENANT;
+    source.foreignRules.add(HANDOFF_RULE);
     int slot = reservePortless(/* isLabeled= */ false);
+    for (int millis = 0; millis < 500; millis++) {
+      assertEquals("switch 0 port 20", traceIpv4Packet(0, RESTRICTED_PORT));
+      assertEquals("switch 0 port 20", traceIpv4Packet(0, getLinkPort()));
+      fixture.events.runFor(1);
+    }
+    assertEquals("switch 1 port 10", traceIpv4Packet(0, OPEN_PORT));
+
+    fixture.deactivate(slot, Phase.RELEASED);
+    fixture.events.runFor(3000);
+    assertEquals(0, countPortRules(source));
+  }
+
+  @Test
+  void standardSwitchKeepsTheReservationsOfAPortWhileItsRestrictionChanges() {
+    reservePortless(/* isLabeled= */ false);
+    // The longer prefix of each match overlaps all earlier ones.
+    int matchCount = 6;
+    for (int index = 0; index < matchCount; index++) {
+      fixture.reserve(
+          new TrafficMatch(RESTRICTED_PORT, 0, 0, 0, 0x0b000000, 8 + index, 30 + index), 1, 0, 1);
+    }
     fixture.events.runFor(2000);
-    assertTrue(isForwarded(slot, RESTRICTED_PORT));
+    source.commandListener =
+        () -> {
+          for (int index = 0; index < matchCount; index++) {
+            assertEquals(
+                "switch 1 port " + (30 + index),
+                traceIpv4Packet(0, RESTRICTED_PORT, 0x0b000000 | (0x800000 >> index)));
+          }
+        };
+    List<FlowRule> usualRules = source.listRules();
+    int listingCount = source.listingCount;
+    source.restrictedPorts = OTHER_TENANT;
+    fixture.events.runFor(3000);
+    assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT));
+    assertEquals(usualRules.size(), source.listRules().size());
+    assertEquals(listingCount, source.listingCount);
+
+    int commandCount = source.executed.size();
+    fixture.assignOwner(0, 2);
+    fixture.events.runFor(3000);
+    assertEquals(commandCount, source.executed.size());
+
+    source.restrictedPorts = RestrictedPorts.NONE;
+    fixture.events.runFor(5000);
+    assertEquals("switch 1 port 10", traceIpv4Packet(0, RESTRICTED_PORT));
+    assertEquals(Set.copyOf(usualRules), Set.copyOf(source.listRules()));
+  }
+
+  @Test
+  void standardSwitchMovesAndRepairsTheRuleOfARestrictedPort() {
+    source.restrictedPorts = OTHER_TENANT;
+    reservePortless(/* isLabeled= */ false);
+    int slot = fixture.reserve(new TrafficMatch(RESTRICTED_PORT, 0, 0, 0, 7, 32, 30), 1, 0, 1);
+    fixture.events.runFor(2000);
+    source.commandListener =
+        () -> assertEquals("switch 1 port 30", traceIpv4Packet(0, RESTRICTED_PORT, 7));
+    fixture.reroute(slot, 1, 0, 2, 1);
+    fixture.events.runFor(2000);
+    assertTrue(fixture.records.get(slot).isConfirmed());
+
+    source.commandListener = () -> {};
+    source.restart();
+    fixture.connectAll();
+    fixture.events.runFor(3000);
+    assertEquals("switch 1 port 30", traceIpv4Packet(0, RESTRICTED_PORT, 7));
+    assertEquals("dropped", traceIpv4Packet(0, RESTRICTED_PORT));
+  }
+
+  /** A bypass rule would take the packets of that rule, which must keep working. */
+  @Test
+  void standardSwitchWithAForeignRuleInTableZeroIsolatesNoIpv4Packets() {
+    source.restrictedPorts = OTHER_TENANT;
+    source.foreignRules.add(HANDOFF_RULE.withKey(new FlowKey(0, 1, FlowMatch.ANY)));
+    fixture.events.runFor(7000);
+    reservePortless(/* isLabeled= */ false);
+    fixture.events.runFor(2000);
+    assertEquals("switch 0 port 20", traceIpv4Packet(0, RESTRICTED_PORT, 7));
+    expectFailure(
+        "SECURITY-611",
+        "but was: <switch 1 port 10>",
+        () -> assertEquals("switch 0 port 20", traceIpv4Packet(0, RESTRICTED_PORT)));
   }
 
   @Test
@@ -150,7 +242,7 @@ class HostIsolationTest {
   @Test
   void ruleThatExcludesTheLinksKeepsItsTenantsPortUntilAnotherTenantHasOne() {
     restartAsOpenVSwitch();
-    int linkPort = fixture.inventory.getSourcePort(fixture.inventory.getOutgoingLinks(0)[0]);
+    int linkPort = getLinkPort();
     source.restrictedPorts =
         new RestrictedPorts(Map.of(RESTRICTED_PORT, Set.of(Grant.DEFAULT_TENANT)));
     int slot = reservePortless(/* isLabeled= */ false);
@@ -204,6 +296,10 @@ class HostIsolationTest {
     fixture.events.runFor(3000);
   }
 
+  private int getLinkPort() {
+    return fixture.inventory.getSourcePort(fixture.inventory.getOutgoingLinks(0)[0]);
+  }
+
   private int reservePortless(boolean isLabeled) {
     return fixture.reserve(
         isLabeled ? null : new TrafficMatch(0, 0, 0, 0, ADDRESS, 32, OPEN_PORT), 1, 0, 1);
@@ -218,10 +314,14 @@ class HostIsolationTest {
     return !source.tables.model.tracePacket(packet, Lookup.TABLES).outputs().isEmpty();
   }
 
-  /** Returns the switch and port at which a packet to {@code ADDRESS} leaves the network. */
   private String traceIpv4Packet(int firstSwitchIndex, int inPort) {
+    return traceIpv4Packet(firstSwitchIndex, inPort, ADDRESS);
+  }
+
+  /** Returns the switch and port at which a packet to {@code address} leaves the network. */
+  private String traceIpv4Packet(int firstSwitchIndex, int inPort, int address) {
     Packet packet =
-        new Packet().setField(Field.IN_PORT, inPort).setField(Field.IPV4_DESTINATION, ADDRESS);
+        new Packet().setField(Field.IN_PORT, inPort).setField(Field.IPV4_DESTINATION, address);
     int switchIndex = firstSwitchIndex;
     for (int hop = 0; hop < DataPlaneFixture.SWITCH_COUNT; hop++) {
       List<Forwarding.Output> outputs =

@@ -12,10 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
+import org.netquorum.southbound.openflow.Action;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -31,6 +34,9 @@ class UnknownLabelTest {
   private static final int DROP_PRIORITY = Pipeline.MPLS_DROP_PRIORITY;
   private static final FlowRule DEFAULT_RULE = createForeignRule(0, 0, 0, FlowMatch.ANY);
   private static final FlowRule HANDOFF_DEFAULT_RULE = createForeignRule(100, 0, 0, FlowMatch.ANY);
+  private static final Action OUTPUT_TO_HOST = new Action.Output(ACCESS_PORT + 1);
+  private static final Action OUTPUT_TO_LINK = new Action.Output(2);
+  private static final Action PUSH_LABEL = new Action.PushMpls(0x8847);
 
   private final DataPlaneFixture fixture = DataPlaneFixture.start(SeededBug.NONE);
   private final FakeSwitch target = fixture.getSwitch(0);
@@ -38,6 +44,11 @@ class UnknownLabelTest {
   private static FlowRule createEntryRule(int port) {
     return createForeignRule(0, 39_950, 0, FlowMatch.ANY_MPLS.withInPort(port))
         .withInstructions(List.of(new Instruction.GotoTable(100)));
+  }
+
+  private static FlowRule createRule(int table, int priority, FlowMatch match, Action... actions) {
+    return createForeignRule(table, priority, 0, match)
+        .withInstructions(List.of(new Instruction.ApplyActions(actions)));
   }
 
   private boolean reachesForeignRule(int inPort, int label) {
@@ -234,7 +245,8 @@ class UnknownLabelTest {
     assertPrioritiesAfterAudit(DROP_PRIORITY);
     target.refusal = command -> command instanceof AddRule;
     target.staticRefusal = target.refusal;
-    target.foreignRules.addAll(List.of(HANDOFF_DEFAULT_RULE, createEntryRule(ACCESS_PORT)));
+    target.foreignRules.addAll(
+        List.of(createRule(100, 1, FlowMatch.ANY, OUTPUT_TO_HOST), createEntryRule(ACCESS_PORT)));
     assertTrue(reachesForeignRule(ACCESS_PORT, 77));
     assertFalse(reachesForeignRule(ACCESS_PORT + 1, 77));
     assertPrioritiesAfterAudit(DROP_PRIORITY);
@@ -249,10 +261,82 @@ class UnknownLabelTest {
     assertTrue(getConditions().get("s0 FOREIGN_RULE").endsWith("link on port " + port));
   }
 
-  @Test
-  void foreignRuleAboveTheDropRuleGetsUnknownLabels() {
+  @ParameterizedTest
+  @ValueSource(ints = {DROP_PRIORITY, DROP_PRIORITY + 1, 42_000, 65_000})
+  void foreignRuleAboveTheDropRuleSendsNoLabelOntoALink(int priority) {
+    int slot = fixture.reserve(null, 1, 0, 1);
+    FlowRule rule = createForeignRule(0, priority, 0, FlowMatch.ANY.withInPort(ACCESS_PORT));
+    target.foreignRules.add(rule);
     assertPrioritiesAfterAudit(DROP_PRIORITY);
-    target.foreignRules.add(createForeignRule(0, DROP_PRIORITY + 1, 0, FlowMatch.ANY));
+    assertFalse(reachesForeignRule(ACCESS_PORT, 78));
+    assertTrue(reachesForeignRule(ACCESS_PORT, 0));
+    Packet reserved = new Packet().setField(Field.IN_PORT, ACCESS_PORT + 1);
+    reserved.pushLabel(fixture.records.get(slot).bindingLabel());
+    assertEquals(1, target.tables.model.tracePacket(reserved, Lookup.TABLES).outputs().size());
+
+    target.executedStaticCommands.clear();
+    fixture.assignOwner(0, 2);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(List.of(), target.executedStaticCommands);
+
+    target.foreignRules.clear();
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(
+        target.tables.listAllRules().stream().noneMatch(own -> own.priority() == priority + 1));
+  }
+
+  @Test
+  void foreignRuleAboveTheDropRuleKeepsTheLabelsThatItSendsToAHost() {
+    target.foreignRules.addAll(
+        List.of(
+            createRule(0, 42_000, FlowMatch.ANY.withInPort(ACCESS_PORT), OUTPUT_TO_HOST),
+            createRule(0, 42_000, FlowMatch.ANY.withInPort(ACCESS_PORT + 1), OUTPUT_TO_LINK)));
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(reachesForeignRule(ACCESS_PORT, 78));
+    assertFalse(reachesForeignRule(ACCESS_PORT + 1, 78));
+  }
+
+  @Test
+  void foreignRulesThatCanSendLabelsOntoALinkAreReported() {
+    FlowRule entryRule = createEntryRule(ACCESS_PORT);
+    FlowRule pushRule =
+        createForeignRule(100, 7, 0, FlowMatch.ANY.withInPort(ACCESS_PORT))
+            .withInstructions(
+                List.of(new Instruction.ApplyActions(PUSH_LABEL), new Instruction.GotoTable(101)));
+    assertLeak(
+        "table 100, priority 7", createRule(100, 7, FlowMatch.ANY, PUSH_LABEL, OUTPUT_TO_LINK));
+    assertLeak("table 100, priority 0", entryRule, HANDOFF_DEFAULT_RULE);
+    assertLeak(
+        null,
+        entryRule,
+        HANDOFF_DEFAULT_RULE,
+        createRule(100, 7, FlowMatch.ANY_MPLS.withInPort(ACCESS_PORT), OUTPUT_TO_HOST));
+    assertLeak(
+        "table 101, priority 3", pushRule, createRule(101, 3, FlowMatch.ANY, OUTPUT_TO_LINK));
+    assertLeak(
+        null, pushRule, createRule(101, 3, FlowMatch.ANY, OUTPUT_TO_HOST), HANDOFF_DEFAULT_RULE);
+    assertLeak(
+        null,
+        entryRule,
+        createRule(100, 7, FlowMatch.ANY_MPLS, new Action.PopMpls(0x0800), OUTPUT_TO_LINK));
+  }
+
+  /** {@code expectedRule} is null if {@code rules} must cause no report. */
+  private void assertLeak(String expectedRule, FlowRule... rules) {
+    restartWithRules(rules);
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertEquals(
+        expectedRule == null
+            ? null
+            : "has a rule of another writer that can send labels onto a link: %s, cookie 0x0"
+                .formatted(expectedRule),
+        getConditions().get("s0 FOREIGN_RULE"));
+  }
+
+  @Test
+  void foreignRuleOfTheHighestPriorityGetsUnknownLabels() {
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    target.foreignRules.add(createForeignRule(0, 65_535, 0, FlowMatch.ANY));
     assertPrioritiesAfterAudit(DROP_PRIORITY);
     assertTrue(getConditions().containsKey("s0 FOREIGN_RULE"));
     expectFailure(

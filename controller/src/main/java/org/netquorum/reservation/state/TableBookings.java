@@ -37,10 +37,13 @@ public final class TableBookings {
   /** {@link TableKind#NO_LIMIT} minus the learned limit, so that 0 means none. */
   private static final int LEARNED_REDUCTION = 2;
 
-  /** The ingress rules that name no port. While there is one, each restricted port has a rule. */
-  private static final int PORTLESS = 3;
+  /** The ingress rules of binding labels. While there is one, each restricted port has a rule. */
+  private static final int BINDING_LABELS = 3;
 
-  /** Those of them that match IPv4. While there is one, each restricted link has a rule. */
+  /**
+   * The IPv4 ingress rules that name no port. While there is one, each restricted link has a rule,
+   * and each restricted port a further one, which only Open vSwitch does not need.
+   */
   private static final int PORTLESS_IPV4 = 4;
 
   private static final int FIELD_COUNT = 5;
@@ -71,17 +74,21 @@ public final class TableBookings {
 
   /** Returns all booked entries, static and retiring ones included. */
   public int getBookedCount(int switchIndex, TableKind kind) {
+    int offset = getOffset(switchIndex, kind);
     return getPathEntryCount(switchIndex, kind)
         + kind.countStaticEntries(inventory, switchIndex)
-        + (values[getOffset(switchIndex, kind) + PORTLESS] > 0
-            ? countPortRules(switchIndex, values[getOffset(switchIndex, kind) + PORTLESS_IPV4] > 0)
+        + (values[offset + BINDING_LABELS] > 0
+            ? countPortRules(switchIndex, /* isIpv4Match= */ false)
+            : 0)
+        + (values[offset + PORTLESS_IPV4] > 0
+            ? countPortRules(switchIndex, /* isIpv4Match= */ true)
             : 0);
   }
 
-  private int countPortRules(int switchIndex, boolean hasIpv4Match) {
+  private int countPortRules(int switchIndex, boolean isIpv4Match) {
     RestrictedPorts ports = getRestrictedPorts(switchIndex);
     return ports.getCount()
-        + (hasIpv4Match && ports.includesLinks()
+        + (isIpv4Match && ports.includesLinks()
             ? inventory.getOutgoingLinks(switchIndex).length
             : 0);
   }
@@ -102,9 +109,9 @@ public final class TableBookings {
   /** Returns the rules of restricted ports that a further ingress without a port would book. */
   int countUnbookedPortRules(int switchIndex, boolean isIpv4Match) {
     int offset = getOffset(switchIndex, TableKind.RULES);
-    boolean hasIpv4Match = values[offset + PORTLESS_IPV4] > 0;
-    return countPortRules(switchIndex, hasIpv4Match || isIpv4Match)
-        - (values[offset + PORTLESS] > 0 ? countPortRules(switchIndex, hasIpv4Match) : 0);
+    return values[offset + (isIpv4Match ? PORTLESS_IPV4 : BINDING_LABELS)] > 0
+        ? 0
+        : countPortRules(switchIndex, isIpv4Match);
   }
 
   /** Only static rules can cause that. */
@@ -246,8 +253,8 @@ public final class TableBookings {
       addEntries(ingress, TableKind.RULES, sign, isReleased);
       addEntries(ingress, TableKind.METERS, sign, isReleased);
       if (!record.hasMatch() || record.getInPort() == 0) {
-        values[getOffset(ingress, TableKind.RULES) + PORTLESS] += sign;
-        values[getOffset(ingress, TableKind.RULES) + PORTLESS_IPV4] += record.hasMatch() ? sign : 0;
+        int field = record.hasMatch() ? PORTLESS_IPV4 : BINDING_LABELS;
+        values[getOffset(ingress, TableKind.RULES) + field] += sign;
       }
       LegRole standby = role.getPartner();
       if (record.getPathCount() > 1

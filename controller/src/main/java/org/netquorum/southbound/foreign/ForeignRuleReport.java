@@ -2,6 +2,7 @@ package org.netquorum.southbound.foreign;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -14,15 +15,17 @@ import org.netquorum.southbound.openflow.Pipeline;
  * @param tableProblem describes the misplaced rules; null if there are none
  * @param overridingRules see {@link OverridingRules}
  * @param entryPorts the ports that have an MPLS entry rule
+ * @param labelLeaks see {@link LabelLeaks#findLeaks}
  * @param meterIds the meters of netquorum's range that foreign rules use, in ascending order
  */
 public record ForeignRuleReport(
     @Nullable String tableProblem,
     ByteString overridingRules,
     List<Integer> entryPorts,
+    Map<Integer, String> labelLeaks,
     List<Integer> meterIds) {
   public static final ForeignRuleReport EMPTY =
-      new ForeignRuleReport(null, ByteString.EMPTY, List.of(), List.of());
+      new ForeignRuleReport(null, ByteString.EMPTY, List.of(), Map.of(), List.of());
 
   public static ForeignRuleReport create(
       Pipeline pipeline, List<FlowRule> listedRules, IntPredicate isOwnMeter) {
@@ -43,6 +46,7 @@ public record ForeignRuleReport(
             .map(rule -> rule.match().inPort())
             .distinct()
             .toList(),
+        LabelLeaks.findLeaks(listedRules, foreign.listMplsEntryRules()),
         listedRules.stream()
             .filter(rule -> !rule.isOwn() && isOwnMeter.test(rule.meterId()))
             .map(FlowRule::meterId)
@@ -74,6 +78,13 @@ public record ForeignRuleReport(
       if (isLinkPort.test(port)) {
         return "has a rule of another writer that can forward unknown labels from the link on port "
             + port;
+      }
+    }
+    for (Map.Entry<Integer, String> leak : labelLeaks.entrySet()) {
+      if (LabelLeaks.mayBeLink(leak.getKey(), isLinkPort)) {
+        return "has a rule of another writer that can send labels onto a link: "
+            + leak.getValue()
+            + (tableProblem == null ? "" : "; it also " + tableProblem);
       }
     }
     return tableProblem != null || meterIds.isEmpty()

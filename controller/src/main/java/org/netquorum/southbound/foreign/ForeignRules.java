@@ -89,6 +89,8 @@ public final class ForeignRules {
         .filter(rule -> pipeline.isOwnedTable(rule.table()))
         .filter(rule -> rule.match().ethType() == ProbeFrame.ETHERTYPE)
         .forEach(inputs::add);
+    inputs.addAll(LabelFilters.listFilterableRules(rules));
+    listUnmovedRules().stream().filter(ForeignRules::takesIpv4).limit(1).forEach(inputs::add);
     listHandoffTable().stream().limit(1).forEach(inputs::add);
     if (listedDropPriority >= 0) {
       inputs.add(Pipeline.createMplsDropRule(listedDropPriority));
@@ -101,6 +103,11 @@ public final class ForeignRules {
     return listMisplacedRules().stream()
         .anyMatch(rule ->
             rule.table() == 0 && !rule.isDropRule() && rule.match().overlaps(FlowMatch.ANY_MPLS));
+  }
+
+  /** Returns whether {@code rule} is a foreign rule of table 0 that can take IPv4 packets. */
+  public static boolean takesIpv4(FlowRule rule) {
+    return !rule.isOwn() && rule.table() == 0 && rule.match().overlaps(OverridingRules.ANY_IPV4);
   }
 
   public List<FlowRule> listHandoffTable() {

@@ -48,7 +48,13 @@ public record MovePlan(
             .sorted(Comparator.comparingInt(FlowRule::priority))
             .toList();
     Set<FlowRule> replacements = new LinkedHashSet<>();
-    originals.forEach(rule -> replacements.addAll(foreign.createReplacements(rule)));
+    List<FlowRule> filteredRules = LabelFilters.listFilteredRules(listedRules, isLinkPort);
+    for (FlowRule rule : originals) {
+      // The MPLS drop rule takes over from the label filter, so that rule gets no MPLS entry rule.
+      foreign.createReplacements(rule).stream()
+          .filter(replacement -> !replacement.match().isMpls() || !filteredRules.contains(rule))
+          .forEach(replacements::add);
+    }
     Set<FlowRule> listed = new HashSet<>(listedRules);
     // An interrupted move has deleted originals up to the lowest remaining priority, after copying
     // all. Their copies must not count against its repetition.

@@ -21,7 +21,7 @@ public final class OverridingRules {
   /** Bounds the report of a switch, and the comparisons per hop of a reservation that is read. */
   static final int MAX_KEY_COUNT = 256;
 
-  private static final FlowMatch ANY_IPV4 = new FlowMatch(0, 0, 0, 0, 0, 0, 0);
+  static final FlowMatch ANY_IPV4 = new FlowMatch(0, 0, 0, 0, 0, 0, 0);
 
   /** By the identity of the encoding, which the view keeps until the switch reports a change. */
   private static final LoadingCache<ByteString, List<FlowKey>> DECODED_KEYS =

@@ -30,6 +30,26 @@ public final class IsolationRules {
   static final List<MatchField> EXCLUSION_FIELDS =
       List.of(UNRESTRICTED, NOT_FROM_LINK, MatchField.ofMetadata(0, ALL_FLAGS));
 
+  /**
+   * Selects every packet of table 0. It gives a label filter a key that no other rule has, and
+   * identifies it.
+   */
+  private static final MatchField LABEL_FILTER_FIELD = MatchField.ofMetadata(0, 0x4e46);
+
+  /** The priorities of the rules that forward MPLS, and of the purge rule. */
+  private static final List<Integer> MPLS_PRIORITIES =
+      List.of(
+          Pipeline.LABEL_PRIORITY,
+          Pipeline.BINDING_PRIORITY,
+          Pipeline.RESTRICTED_PORT_PRIORITY,
+          Pipeline.SEGMENT_ENTRY_PRIORITY,
+          Pipeline.SEGMENT_ENTRY_PRIORITY + 1,
+          Pipeline.GATE_PRIORITY);
+
+  /** The fields that a label filter can copy, since every switch lists them as they are written. */
+  private static final List<Integer> LINK_LAYER_HEADERS =
+      List.of(WireFormat.OXM_ETH_DST, WireFormat.OXM_ETH_SRC, WireFormat.OXM_VLAN_VID);
+
   private IsolationRules() {}
 
   /**
@@ -61,7 +81,7 @@ public final class IsolationRules {
 
   /**
    * Creates the rule of a restricted port. Open vSwitch marks the packet and searches table 0
-   * again, where it misses each {@link #getRestrictedKey}. Other switches only drop its labels.
+   * again, where it misses each {@link #getRestrictedKey}. Other switches drop its labels.
    */
   public static FlowRule createPortRule(Dialect dialect, int port) {
     boolean canResubmit = dialect == Dialect.OPEN_VSWITCH;
@@ -85,6 +105,26 @@ public final class IsolationRules {
         createResubmission(ALL_FLAGS));
   }
 
+  /**
+   * Creates the rule with which another switch hands off the IPv4 packets of a restricted port or a
+   * link. Only a rule with {@link #getRaisedKey} outranks it.
+   */
+  public static FlowRule createBypassRule(Pipeline pipeline, int port) {
+    // Every packet has this field, which keeps the match from being that of a reservation.
+    FlowMatch match =
+        FlowMatch.ANY.withEthType(ETH_TYPE_IPV4).withField(UNRESTRICTED).withInPort(port);
+    return Pipeline.createOwnRule(
+        new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY, match),
+        0,
+        List.of(new Instruction.GotoTable(pipeline.handoffTable())));
+  }
+
+  /** Returns the key above the bypass rules for an IPv4 {@code match} that names a port. */
+  public static FlowKey getRaisedKey(FlowMatch match) {
+    int rank = match.getPriority() - Pipeline.IPV4_BASE_PRIORITY;
+    return new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY + 1 + rank, match);
+  }
+
   private static List<Instruction> createResubmission(long flags) {
     return List.of(
         new Instruction.ApplyActions(
@@ -96,9 +136,26 @@ public final class IsolationRules {
     return rule.table() == 0 && rule.priority() == Pipeline.RESTRICTED_PORT_PRIORITY;
   }
 
+  /** Returns whether {@link #createLabelFilter} takes no packet from netquorum's rules. */
+  public static boolean canFilterLabels(FlowKey foreignKey) {
+    return foreignKey.match().ethType() == 0
+        && !MPLS_PRIORITIES.contains(foreignKey.priority())
+        && !MPLS_PRIORITIES.contains(foreignKey.priority() + 1)
+        && foreignKey.match().otherFields().stream()
+            .allMatch(field -> LINK_LAYER_HEADERS.contains(field.getExactHeader()));
+  }
+
+  /** Creates the rule that drops the MPLS packets of a foreign rule, one priority above it. */
+  public static FlowRule createLabelFilter(FlowKey foreignKey) {
+    FlowMatch match =
+        foreignKey.match().withEthType(WireFormat.ETH_TYPE_MPLS).withField(LABEL_FILTER_FIELD);
+    return Pipeline.createOwnRule(new FlowKey(0, foreignKey.priority() + 1, match), 0, List.of());
+  }
+
   static boolean isFilterOrPortRule(FlowRule rule) {
     return rule.table() == 0
-        && (rule.priority() == Pipeline.HOST_FILTER_PRIORITY
+        && (rule.match().otherFields().contains(LABEL_FILTER_FIELD)
+            || rule.priority() == Pipeline.HOST_FILTER_PRIORITY
             || rule.priority() == Pipeline.SOURCE_FILTER_PRIORITY
             || isPortRule(rule));
   }

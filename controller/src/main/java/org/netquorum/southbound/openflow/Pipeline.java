@@ -20,7 +20,9 @@ import org.netquorum.model.VersionRange;
  * 65535        port gates, and the purge rule
  * 61000-61001  Ethernet selectors
  * 60000-60999  link probes
+ * 50001        traffic limits after a break in the history
  * 50000        label stacks from links, to the pop table
+ * 45001-49356  IPv4 ingress rules that name a restricted port or a link, except on Open vSwitch
  * 45000        restricted ports and links
  * 40002        the host filter of the BFD address
  * 40001        binding-label rules
@@ -32,6 +34,8 @@ import org.netquorum.model.VersionRange;
  * 34900        the other host filters
  * 0            sends all remaining packets to the handoff table
  * </pre>
+ *
+ * <p>A label filter has the priority above that of its foreign rule.
  *
  * <p>The first three private tables are the pop table, the label table and the frame table. The
  * first also returns probes, and holds the sentinels of Open vSwitch, which match no packet.
@@ -143,6 +147,9 @@ public record Pipeline(Dialect dialect, int handoffTable) {
         && key.match().isReservationMatch()
         && (key.equals(getKey(getReservationMatch(key)))
             || key.equals(getLegacyKey(key))
+            || (key.match().isIpv4()
+                && key.match().inPort() != 0
+                && key.equals(IsolationRules.getRaisedKey(key.match())))
             || key.equals(
                 IsolationRules.getRestrictedKey(
                     getReservationMatch(key), IsolationRules.getExcludedFlags(key))));

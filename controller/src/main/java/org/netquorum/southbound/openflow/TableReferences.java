@@ -6,18 +6,26 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The tables in which the instructions of a foreign rule or group continue, or into which they
- * learn. An instruction or action of a type that is not listed here may refer to any table.
+ * learn. An instruction or action of a type that is not listed here may refer to any table. The
+ * same pass collects the outputs and the changes of labels.
  */
 public final class TableReferences {
+  /** Stands for an output to ports that the rule does not name, as by {@code NORMAL}. */
+  public static final int ANY_PORT = 0;
+
   private static final int INSTRUCTION_WRITE_ACTIONS = 3;
   private static final int INSTRUCTION_CLEAR_ACTIONS = 5;
   private static final int ACTION_GROUP = 22;
   private static final int MAX_STANDARD_ACTION = 27;
   private static final int EXPERIMENTER = 0xffff;
   private static final int TABLE_PORT = 0xfffffff9;
+
+  /** {@code NORMAL}, {@code FLOOD} and {@code ALL}. */
+  private static final Set<Integer> FLOODING_PORTS = Set.of(0xfffffffa, 0xfffffffb, 0xfffffffc);
 
   private static final int NICIRA_ID = 0x2320;
   private static final int NICIRA_RESUBMIT = 1;
@@ -29,6 +37,10 @@ public final class TableReferences {
   private static final int NICIRA_CLONE = 42;
   private static final int NICIRA_RESUBMIT_CONNTRACK = 44;
   private static final int NICIRA_LIMITED_LEARN = 45;
+  private static final int NICIRA_ENCAP = 46;
+
+  /** {@code bundle}, both forms of {@code output_reg}, and {@code output_trunc}. */
+  private static final Set<Integer> OUTPUT_SUBTYPES = Set.of(12, 15, 32, 39);
 
   /** The table of the rule in a {@code resubmit}, and no table in a {@code ct}. */
   private static final int UNSET_TABLE = 0xff;
@@ -47,6 +59,9 @@ public final class TableReferences {
   private boolean hasUnknownType;
   private boolean hasImmovableAction;
   private boolean usesGroup;
+  private final Set<Integer> outputPorts = new TreeSet<>();
+  private boolean pushesLabel;
+  private boolean popsLastLabel;
 
   private TableReferences(int currentTable) {
     this.currentTable = currentTable;
@@ -71,6 +86,24 @@ public final class TableReferences {
         .filter(table -> pipeline.isOwnedTable(table) || table == pipeline.handoffTable())
         .boxed()
         .toList();
+  }
+
+  public int[] listTables() {
+    return tables.stream().toArray();
+  }
+
+  /** Excludes the outputs of groups. */
+  public Set<Integer> getOutputPorts() {
+    return outputPorts;
+  }
+
+  public boolean pushesLabel() {
+    return pushesLabel;
+  }
+
+  /** Returns whether an action before all outputs gives the packet a type other than MPLS. */
+  public boolean popsLastLabel() {
+    return popsLastLabel;
   }
 
   public boolean hasUnknownType() {
@@ -109,6 +142,12 @@ public final class TableReferences {
   private void addAction(Action action) {
     if (action instanceof Action.Output(int port, int _) && port == TABLE_PORT) {
       tables.set(0);
+    } else if (action instanceof Action.Output(int port, int _)) {
+      outputPorts.add(FLOODING_PORTS.contains(port) ? ANY_PORT : port);
+    } else if (action instanceof Action.PushMpls(int ethType)) {
+      pushesLabel |= ethType == WireFormat.ETH_TYPE_MPLS;
+    } else if (action instanceof Action.PopMpls(int ethType)) {
+      popsLastLabel |= ethType != WireFormat.ETH_TYPE_MPLS && outputPorts.isEmpty() && !usesGroup;
     } else if (action instanceof Action.Opaque(ByteString encoding)) {
       ByteBuffer bytes = encoding.asReadOnlyByteBuffer().slice();
       int type = bytes.getChar(0);
@@ -123,6 +162,10 @@ public final class TableReferences {
 
   private void addNiciraAction(ByteBuffer bytes) {
     int subtype = bytes.getChar(8);
+    pushesLabel |= subtype == NICIRA_ENCAP && bytes.getChar(14) == WireFormat.ETH_TYPE_MPLS;
+    if (OUTPUT_SUBTYPES.contains(subtype)) {
+      outputPorts.add(ANY_PORT);
+    }
     switch (subtype) {
       case NICIRA_RESUBMIT -> tables.set(currentTable);
       case NICIRA_RESUBMIT_TABLE, NICIRA_RESUBMIT_CONNTRACK -> addTable(bytes, 12, currentTable);

@@ -3,6 +3,8 @@ package org.netquorum.southbound.rules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.IsolationState;
@@ -11,8 +13,11 @@ import org.netquorum.model.RestrictedPorts;
 import org.netquorum.model.TrafficMatch;
 import org.netquorum.model.VersionRange;
 import org.netquorum.southbound.channel.SwitchChannel;
+import org.netquorum.southbound.foreign.ForeignRules;
+import org.netquorum.southbound.foreign.LabelFilters;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowKey;
+import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.IngressRules;
 import org.netquorum.southbound.openflow.IsolationRules;
@@ -24,7 +29,13 @@ import org.netquorum.southbound.openflow.Pipeline;
  */
 final class HostIsolation {
   private static final List<FlowRule> HOST_FILTERS = IsolationRules.createHostFilters();
-  private static final long[] FLAGS = {IsolationRules.PORT_FLAG, IsolationRules.LINK_FLAG};
+
+  /** Stands for the {@link PortBypass} of the restricted ports. No key has this flag. */
+  private static final long BYPASS_FLAG = 1;
+
+  private static final long[] FLAGS = {
+    IsolationRules.PORT_FLAG, IsolationRules.LINK_FLAG, BYPASS_FLAG
+  };
 
   private final RuleTable table;
   private final int switchIndex;
@@ -41,8 +52,11 @@ final class HostIsolation {
   /** The bits of {@code requiredFlags} that may be outdated. */
   private long outdatedFlags;
 
-  /** Whether an installed rule waits for a free entry, in which it gets its restricted key. */
+  /** Whether an installed rule waits for a free entry or for another rule, to change its key. */
   private boolean isConversionDeferred;
+
+  /** While this is false, an evaluation needs no search of {@link PortBypass}. */
+  private boolean mayHaveRaisedRules;
 
   HostIsolation(RuleTable table, int switchIndex, SwitchChannel channel) {
     this.channel = channel;
@@ -71,13 +85,24 @@ final class HostIsolation {
       }
     }
     outdatedFlags = 0;
-    if (enqueuesEntries && (areFormsChanged || (isConversionDeferred && hasFreeEntry()))) {
+    if (areFormsChanged && !mayHaveRaisedRules && !isOpenVSwitch()) {
+      mayHaveRaisedRules =
+          ports.includesLinks()
+              || ingresses.stream()
+                  .anyMatch(entry -> PortBypass.isRaised(entry.getInstalledRule()));
+    }
+    boolean isConverting = areFormsChanged || (isConversionDeferred && hasFreeEntry());
+    if (enqueuesEntries && isConverting) {
       isConversionDeferred = false;
       ingresses.stream()
-          .filter(entry -> entry.getMatch().isEthernet() || entry.hasRecord(this::isRestricted))
+          .filter(entry ->
+              entry.getMatch().isEthernet()
+                  || entry.hasRecord(this::isRestricted)
+                  || needsRaisedKey(entry.getMatch())
+                      != PortBypass.isRaised(entry.getInstalledRule()))
           .forEach(table::enqueue);
     }
-    return areFormsChanged || requiredFlags != previousFlags || exceedsLimit != exceededLimit;
+    return isConverting || requiredFlags != previousFlags || exceedsLimit != exceededLimit;
   }
 
   private boolean isFlagExcluded(Collection<IngressEntry> ingresses, long flag) {
@@ -120,10 +145,22 @@ final class HostIsolation {
     }
     boolean excludesPorts =
         ports.getCount() > 0 && ports.excludesTenant(record.demand().options().tenant());
-    boolean excludesLinks =
-        ports.includesLinks() && record.demand().match() != null && isOpenVSwitch();
-    return (excludesPorts ? IsolationRules.PORT_FLAG : 0)
-        | (excludesLinks ? IsolationRules.LINK_FLAG : 0);
+    boolean isIpv4 = record.demand().match() != null;
+    long portFlag = isIpv4 && !isOpenVSwitch() ? BYPASS_FLAG : IsolationRules.PORT_FLAG;
+    return (excludesPorts ? portFlag : 0)
+        | (isIpv4 && ports.includesLinks() ? IsolationRules.LINK_FLAG : 0);
+  }
+
+  /** This depends on no other reservation, so that only a change of the ports converts rules. */
+  private boolean needsRaisedKey(FlowMatch match) {
+    return ports.includesLinks()
+        && !isOpenVSwitch()
+        && PortBypass.namesIpv4Port(match)
+        && (ports.tenantsByPort().containsKey(match.inPort()) || isLinkPort(match.inPort()));
+  }
+
+  private boolean isLinkPort(int port) {
+    return table.getContext().inventory().get().findLink(switchIndex, port) >= 0;
   }
 
   private boolean isOpenVSwitch() {
@@ -138,9 +175,9 @@ final class HostIsolation {
   }
 
   /** Completes the other static {@code rules} of the switch. */
-  void addStaticRules(List<FlowRule> rules) {
+  void addStaticRules(
+      List<FlowRule> rules, List<FlowRule> listedRules, Collection<IngressEntry> ingresses) {
     Pipeline pipeline = table.getPipeline();
-    Inventory inventory = table.getContext().inventory().get();
     boolean isOpenVSwitch = isOpenVSwitch();
     List<FlowRule> added = new ArrayList<>(isOpenVSwitch ? HOST_FILTERS : List.of());
     if (isOpenVSwitch && !isFragmentModeRequested && permitsRule(/* isInstalled= */ true)) {
@@ -148,26 +185,54 @@ final class HostIsolation {
       isFragmentModeRequested = true;
       channel.enableFragmentPorts();
     }
-    if ((requiredFlags & IsolationRules.PORT_FLAG) != 0) {
-      ports.tenantsByPort().keySet().stream()
-          .filter(port -> !isOpenVSwitch || TrafficMatch.isPortablePort(port))
-          .filter(port -> inventory.findLink(switchIndex, port) < 0)
-          .sorted()
-          .forEach(port -> added.add(IsolationRules.createPortRule(pipeline.dialect(), port)));
-    }
-    if ((requiredFlags & IsolationRules.LINK_FLAG) != 0) {
-      for (int link : inventory.getOutgoingLinks(switchIndex)) {
-        added.add(IsolationRules.createLinkRule(inventory.getSourcePort(link)));
-      }
-    }
+    streamRestrictedPorts(IsolationRules.PORT_FLAG)
+        .filter(port -> !isOpenVSwitch || TrafficMatch.isPortablePort(port))
+        .forEach(port -> added.add(IsolationRules.createPortRule(pipeline.dialect(), port)));
     if (isOpenVSwitch && requiredFlags != 0) {
+      streamRestrictedLinkPorts().forEach(port -> added.add(IsolationRules.createLinkRule(port)));
       FlowRule handoff = pipeline.createHandoffRule();
       rules.replaceAll(
           rule -> rule.equals(handoff) ? IsolationRules.createHandoffRule(pipeline) : rule);
+    } else if ((requiredFlags & IsolationRules.LINK_FLAG) != 0
+        && listedRules.stream().noneMatch(ForeignRules::takesIpv4)) {
+      // A bypass rule would also take the packets of a foreign rule in table 0.
+      addBypassRules(added, ingresses);
     }
+    added.addAll(LabelFilters.createFilters(listedRules, this::isLinkPort));
     added.stream()
         .filter(rule -> permitsRule(exceedsLimit && table.isKnownRule(rule.getKey())))
         .forEach(rules::add);
+  }
+
+  private void addBypassRules(List<FlowRule> rules, Collection<IngressEntry> ingresses) {
+    Set<Integer> unraisedPorts = PortBypass.collectUnraisedPorts(ingresses);
+    for (int port :
+        IntStream.concat(streamRestrictedPorts(BYPASS_FLAG), streamRestrictedLinkPorts())
+            .toArray()) {
+      FlowRule rule = IsolationRules.createBypassRule(table.getPipeline(), port);
+      if (!unraisedPorts.contains(port) || table.isKnownRule(rule.getKey())) {
+        rules.add(rule);
+      } else {
+        isConversionDeferred = true;
+      }
+    }
+  }
+
+  /** Returns no port unless a record has {@code flag}. */
+  private IntStream streamRestrictedPorts(long flag) {
+    return (requiredFlags & flag) == 0
+        ? IntStream.empty()
+        : ports.tenantsByPort().keySet().stream()
+            .mapToInt(Integer::intValue)
+            .filter(port -> !isLinkPort(port))
+            .sorted();
+  }
+
+  private IntStream streamRestrictedLinkPorts() {
+    Inventory inventory = table.getContext().inventory().get();
+    return (requiredFlags & IsolationRules.LINK_FLAG) == 0
+        ? IntStream.empty()
+        : IntStream.of(inventory.getOutgoingLinks(switchIndex)).map(inventory::getSourcePort);
   }
 
   /**
@@ -177,27 +242,29 @@ final class HostIsolation {
    */
   DesiredState convertState(
       IngressEntry entry, @Nullable ReservationRecord record, DesiredState desired) {
-    FlowRule rule = desired.rule();
-    FlowRule fallback = desired.fallbackRule();
-    if (entry.getMatch().isEthernet()) {
-      return new DesiredState(convertAddress(rule), desired.meter(), convertAddress(fallback));
+    FlowMatch match = entry.getMatch();
+    if (match.isEthernet()) {
+      return new DesiredState(
+          convertAddress(desired.rule()), desired.meter(), convertAddress(desired.fallbackRule()));
     }
     FlowRule installed = entry.getInstalledRule();
-    long installedFlags =
-        installed == null ? 0 : IsolationRules.getExcludedFlags(installed.getKey());
-    long flags =
-        installedFlags | (record != null && isOpenVSwitch() ? getExcludedFlags(record) : 0);
-    if (flags != installedFlags && installed != null && !hasFreeEntry()) {
-      isConversionDeferred = true;
-      flags = installedFlags;
-    }
-    if (flags == 0) {
+    FlowKey key =
+        isOpenVSwitch()
+            ? findRestrictedKey(match, record, installed)
+            : findRaisedKey(match, installed);
+    if (key == null) {
       return desired;
     }
-    if (installed != null && installedFlags != 0) {
-      rule = replaceKey(rule, installed.getKey());
-      fallback = replaceKey(fallback, installed.getKey());
+    FlowKey installedKey =
+        installed == null || IngressState.hasLegacyPriority(installed)
+            ? Pipeline.getKey(match)
+            : installed.getKey();
+    if (installed != null && !key.equals(installedKey) && !hasFreeEntry()) {
+      isConversionDeferred = true;
+      key = installedKey;
     }
+    FlowRule rule = replaceKey(desired.rule(), installedKey);
+    FlowRule fallback = replaceKey(desired.fallbackRule(), installedKey);
     // The other key needs a free entry, which a move or a drop rule must not wait for.
     boolean changesInPlace =
         rule != null
@@ -205,11 +272,37 @@ final class HostIsolation {
             && hasSameKey(rule, installed)
             && !rule.equals(installed)
             && (rule.isDropRule() || rule.cookie() == installed.cookie());
-    FlowKey key = IsolationRules.getRestrictedKey(entry.getMatch(), flags);
     return new DesiredState(
         changesInPlace ? rule : replaceKey(rule, key),
         desired.meter(),
         hasSameKey(fallback, installed) ? fallback : replaceKey(fallback, key));
+  }
+
+  /** Returns null if the rule has and keeps its usual key. A key never loses a flag. */
+  private @Nullable FlowKey findRestrictedKey(
+      FlowMatch match, @Nullable ReservationRecord record, @Nullable FlowRule installed) {
+    long flags =
+        (installed == null ? 0 : IsolationRules.getExcludedFlags(installed.getKey()))
+            | (record == null ? 0 : getExcludedFlags(record));
+    return flags == 0 ? null : IsolationRules.getRestrictedKey(match, flags);
+  }
+
+  /** Returns null if the rule has and keeps its usual key, and that key if it returns to it. */
+  private @Nullable FlowKey findRaisedKey(FlowMatch match, @Nullable FlowRule installed) {
+    if (!mayHaveRaisedRules || !PortBypass.namesIpv4Port(match)) {
+      return null;
+    }
+    boolean isRaised = PortBypass.isRaised(installed);
+    boolean needsRaisedKey = needsRaisedKey(match);
+    boolean raises =
+        needsRaisedKey
+            ? isRaised || !PortBypass.canLower(table, match) || PortBypass.canRaise(table, match)
+            : !PortBypass.canLower(table, match);
+    isConversionDeferred |= raises != needsRaisedKey;
+    if (raises) {
+      return IsolationRules.getRaisedKey(match);
+    }
+    return isRaised ? Pipeline.getKey(match) : null;
   }
 
   private boolean hasFreeEntry() {

@@ -187,7 +187,10 @@ final class IngressEntry extends RuleEntry {
     ReservationRecord record = IngressState.findUnreleased(records);
     return record != null
         && FlowRule.createCookie(record.createdRevision()) == cookie
-        && key.priority() == match.getPriority()
+        && key.priority()
+            == (installedRule != null && PortBypass.isRaised(installedRule)
+                ? installedRule.priority()
+                : match.getPriority())
         && (installedRule == null
             || (IsolationRules.getExcludedFlags(installedRule.getKey())
                     & ~IsolationRules.getExcludedFlags(key))
@@ -551,7 +554,7 @@ final class IngressEntry extends RuleEntry {
     }
     super.onSucceeded(change);
     if (change.command() instanceof AddRule(FlowRule rule)
-        && !IngressState.hasLegacyPriority(rule)
+        && rule.priority() == match.getPriority()
         && IsolationRules.getExcludedFlags(rule.getKey()) == 0
         && !match.isEthernet()) {
       convertedRule = rule;

@@ -312,7 +312,7 @@ record IngressState(
 
   /** Returns whether {@code rule} has the priority that release 0.1.0 gave to its match. */
   static boolean hasLegacyPriority(@Nullable FlowRule rule) {
-    return rule != null && rule.priority() != rule.match().getPriority();
+    return rule != null && rule.priority() < rule.match().getPriority();
   }
 
   private static long computeRateKbps(ReservationRecord record) {

@@ -54,6 +54,10 @@ final class OverlapGuard {
     return reserved.getPriorityCount() > 1;
   }
 
+  Stream<IngressEntry> findNarrower(FlowMatch match) {
+    return reserved.findNarrower(match);
+  }
+
   Stream<IngressEntry> findWider(FlowMatch match) {
     return reserved.findWider(match);
   }

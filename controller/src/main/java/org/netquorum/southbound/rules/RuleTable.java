@@ -316,7 +316,7 @@ public final class RuleTable {
                 unusedLinks,
                 getIsolation().getClusterVersion()));
     getAttachment().channel().updateControllerId(getIsolation().getClusterVersion());
-    getIsolation().addStaticRules(rules);
+    getIsolation().addStaticRules(rules, listedRules, ingresses.values());
     PurgeEntry purge = getPurgeEntry();
     if (purge.setEnabled(
         purge.isNeeded() && getIsolation().permitsRule(purge.hasInstalledRule()))) {
