@@ -1,10 +1,15 @@
 package org.netquorum.model;
 
-/** Receives the binding labels of reservations that the log has lost, on the state thread. */
+/** Receives what the switches report about the history that the log has lost, on the state thread. */
 public interface LostLabelListener {
   /**
-   * The switch has rules for {@code labels}, which no record has. The owner repeats the call, and
-   * deletes no rule, while {@link ReservationTable#awaitsLostLabels} is true.
+   * The switch has rules for the binding {@code labels}, which no record has. The owner repeats the
+   * call, and deletes no rule, while {@link ReservationTable#awaitsLostLabels} is true.
+   *
+   * @param outLinks the links on which it has shared rules that no path uses
    */
-  void onLostLabelsListed(int switchIndex, int[] labels);
+  void onLostLabelsListed(int switchIndex, int[] labels, int[] outLinks);
+
+  /** The switch enforces {@code limit}. The owner repeats the call until that is logged. */
+  default void onTrafficLimitEnforced(TrafficLimit limit) {}
 }

@@ -104,16 +104,16 @@ public final class PathOverhead {
     return !allowsSegments(Payload.IPV4, mtuBytes) || !allowsSegments(Payload.ETHERNET, mtuBytes);
   }
 
-  /**
-   * Returns the bandwidth that a link of {@code speedMbps} carries in frames of {@code frameBytes}.
-   * An Ethernet service may also add a tag.
-   */
+  /** Returns the most bytes that a path adds to a frame. An Ethernet service may add a tag. */
+  public static int getAddedFrameBytes(Payload payload) {
+    return getAddedBytes(payload, true) + (payload == Payload.ETHERNET ? TAG_BYTES : 0);
+  }
+
+  /** Returns the bandwidth that a link of {@code speedMbps} carries in frames of {@code frameBytes}. */
   public static long computeCapacityMbps(long speedMbps, Payload payload, int frameBytes) {
     int wireBytes =
         frameBytes
-            + FRAMING_BYTES
-            + getAddedBytes(payload, true)
-            + (payload == Payload.ETHERNET ? TAG_BYTES : 0);
+            + FRAMING_BYTES + getAddedFrameBytes(payload);
     return speedMbps * RESERVED_PERCENT * frameBytes / (100L * wireBytes);
   }
 }

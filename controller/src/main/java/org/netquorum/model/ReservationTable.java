@@ -59,6 +59,11 @@ public interface ReservationTable extends IsolationState {
     return false;
   }
 
+  /** Callable from any thread. */
+  default LostTrafficPolicy getLostTrafficPolicy() {
+    return LostTrafficPolicy.NONE;
+  }
+
   /** Returns the current index, which loading a snapshot replaces. */
   ReservationIndex getIndex();
 

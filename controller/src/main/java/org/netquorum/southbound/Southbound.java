@@ -110,6 +110,8 @@ public final class Southbound {
             owners::getFirstMeterId,
             owners::getLowestMeterId,
             reservations::getRecoverySequence,
+            reservations::getLostTrafficPolicy,
+            limit -> toStateThread.execute(() -> lostLabelListener.onTrafficLimitEnforced(limit)),
             meterBurst,
             new HopConfirmationTracker(switchScheduler, hopExchange, owners),
             hopExchange,
@@ -143,9 +145,9 @@ public final class Southbound {
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             flowCacheLag,
             reservations::awaitsLostLabels,
-            (switchIndex, labels) ->
+            (switchIndex, labels, outLinks) ->
                 toStateThread.execute(
-                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
+                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels, outLinks)),
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
             new OrphanRuleLimiter(ruleMemoryLimit::getMaxOrphanRuleCount),
             linkProbes);

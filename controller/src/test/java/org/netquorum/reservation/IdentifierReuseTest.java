@@ -249,7 +249,7 @@ class IdentifierReuseTest {
           .getLast()
           .manager
           .getLostLabelListener()
-          .onLostLabelsListed(switchIndex, lostLabels);
+          .onLostLabelsListed(switchIndex, lostLabels, new int[0]);
       cluster.advanceMillis(100);
     }
   }

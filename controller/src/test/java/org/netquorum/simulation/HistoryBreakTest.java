@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.Topology;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -228,7 +229,7 @@ class HistoryBreakTest extends ThreeRouteFixture {
 
   /** WRONG-750. */
   @Test
-  void restoreWithholdsBandwidthOnWhichAnUnconnectedSourceStillSends() throws IOException {
+  void restoreLimitsAnUnconnectedSourceBeforeItReusesItsBandwidth() throws IOException {
     Reservation grown = reserve(createRequest("grown", 10, 2000));
     saveState();
     call(
@@ -237,24 +238,66 @@ class HistoryBreakTest extends ThreeRouteFixture {
     getSwitch("a").setControllers(List.of());
     returnToSavedState(BreakKind.RESTORE);
 
-    assertCallRefused(
-        Reason.OVERLOADED,
-        "each switch has connected",
-        ReservationServiceGrpc.getReserveMethod(),
-        createRequest("added", 900, 1000).toBuilder().setSource("x").build());
+    reserve(createRequest("added", 900, 1000).toBuilder().setSource("x").build());
+    assertEquals(
+        List.of(89_000L, 900_000L),
+        getSwitch("x").getTables().listMeters().stream().map(meter -> meter.rateKbps()).sorted().toList());
     assertTrue(isDelivered(grown));
   }
 
+  /** OUTAGE-751. */
+  @ParameterizedTest
+  @EnumSource
+  void movedPathKeepsItsRulesUntilItsSourceHasLeftThem(BreakKind kind) throws IOException {
+    Reservation moved = loseMove();
+    watched.add(moved);
+    returnToSavedState(kind);
+    restartEachController();
+    assertEquals(1, getSwitch("y").getTables().listRules().size());
+    assertEquals(List.of(), losses);
+
+    getSwitch("a").setControllers(MEMBER_IDS);
+    deployment.getEvents().runFor(10_000);
+    assertEquals(Map.of("moved", "axb"), readPaths());
+    assertEquals(List.of(), getSwitch("y").getTables().listRules());
+    assertTrue(isDelivered(moved));
+  }
+
   @Test
-  void restoreCutsAMovedPathUntilItsSourceConnects() throws IOException {
+  void retainedRulesDeliverNothingToAPortOfTheLostHistory() throws IOException {
+    saveState();
+    Reservation lost = reserve(createRequest("lost", 10, 100_000));
+    getSwitch("a").setControllers(List.of());
+    returnToSavedState(BreakKind.RESTORE);
+    assertFalse(isDelivered(lost));
+  }
+
+  @Test
+  void retainedRulesGiveTheirEntriesToNewReservations() throws IOException {
+    Topology.Builder topology = createTopology(2000);
+    topology.getNodesBuilder(3).setMaxRules(100);
+    startCluster(/* seed= */ 1, topology.build());
+    setRecoveryTime(FIRST_RECOVERY_TIME);
+    Reservation moved = loseMove();
+    returnToSavedState(BreakKind.RESTORE);
+    assertTrue(isDelivered(moved));
+    for (int index = 0; index < 58; index++) {
+      reserve(createRequest("added" + index, 1, 2000).toBuilder().setSource("y").build());
+    }
+    deployment.getEvents().runFor(3_000);
+    assertEquals(58, getSwitch("y").getTables().listRules().size());
+  }
+
+  /** Returns a reservation that has left x for y since the saved state. Its source is absent. */
+  private Reservation loseMove() throws IOException {
     Reservation moved = reserve(createRequest("moved", 10, 100_000));
     saveState();
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
     deployment.getEvents().runFor(5_000);
-    assertTrue(isDelivered(moved));
+    assertEquals(Map.of("moved", "ayb"), readPaths());
     getSwitch("a").setControllers(List.of());
-    returnToSavedState(BreakKind.RESTORE);
-    expectFailure("OUTAGE-751", "is cut", () -> assertTrue(isDelivered(moved), "the path is cut"));
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, false);
+    return moved;
   }
 
   @Test

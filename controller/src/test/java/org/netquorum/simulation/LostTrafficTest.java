@@ -1,5 +1,11 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.ReleaseRequest;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import org.netquorum.southbound.openflow.TransitRules;
+import org.netquorum.southbound.openflow.FlowRule;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +20,7 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.Link;
 import org.netquorum.api.Topology;
 
 /**
@@ -30,22 +37,22 @@ class LostTrafficTest extends ThreeRouteFixture {
   private void startCluster(long capacityFromXToBMbps) {
     Topology.Builder topology = createTopology(2000);
     topology.getLinksBuilder(LINK_FROM_X_TO_B).setCapacityMbps(capacityFromXToBMbps);
-    topology
-        .addLinksBuilder()
+    topology.addLinks(createLinkFromX("z", /* port= */ 3, 1000));
+    topology.addLinks(createLinkFromX("y", /* port= */ 4, 100));
+    startCluster(topology);
+  }
+
+  private static Link.Builder createLinkFromX(String target, int port, long capacityMbps) {
+    return Link.newBuilder()
         .setSource("x")
-        .setSourcePort(3)
-        .setTarget("z")
+        .setSourcePort(port)
+        .setTarget(target)
         .setTargetPort(3)
-        .setCapacityMbps(1000)
+        .setCapacityMbps(capacityMbps)
         .setDelayUs(3000);
-    topology
-        .addLinksBuilder()
-        .setSource("x")
-        .setSourcePort(4)
-        .setTarget("y")
-        .setTargetPort(3)
-        .setCapacityMbps(100)
-        .setDelayUs(3000);
+  }
+
+  private void startCluster(Topology.Builder topology) {
     startCluster(/* seed= */ 1, topology.build());
     deployment
         .getHosts()
@@ -54,10 +61,21 @@ class LostTrafficTest extends ThreeRouteFixture {
   }
 
   private void loseGrowth() {
+    loseGrowth(() -> {});
+  }
+
+  private void loseGrowth(Runnable earlierWrites) {
+    loseHistory(() -> {
+      earlierWrites.run();
+      call(ReservationServiceGrpc.getResizeMethod(), createResize("grown", 900));
+    });
+  }
+
+  private void loseHistory(Runnable lostWrites) {
     deployment.getEvents().runFor(1_000);
     List<Runnable> imageRestorers =
         deployment.getHosts().stream().map(ControllerHost::captureImage).toList();
-    call(ReservationServiceGrpc.getResizeMethod(), createResize("grown", 900));
+    lostWrites.run();
     getSwitch("a").setControllers(List.of());
     imageRestorers.forEach(Runnable::run);
     deployment.getHosts().forEach(ControllerHost::deleteMembershipRecord);
@@ -66,44 +84,121 @@ class LostTrafficTest extends ThreeRouteFixture {
   }
 
   @Test
-  void bandwidthIsPromisedAgainOnlyOnceTheSourceHasConnected() {
+  void bandwidthIsPromisedAgainOnceTheNeighborLimitsTheSource() {
     startCluster(1000);
     loseGrowth();
-    ReserveRequest request = createRequest("added", "xb", 900, 1000);
-    assertReserveRefused(request.toBuilder().setDryRun(true).build());
-    assertReserveRefused(request);
-    assertTrue(isDelivered(grown));
+    assertEquals(900, getGrownMbps());
+    watched.add(grown);
+    List<Long> ratesBesideRequest = new ArrayList<>();
+    deployment.addObserver(
+        new DeploymentObserver() {
+          @Override
+          public void onForwardingChanged(int switchIndex) {
+            if (getSwitch("x").getTables().listRules().stream()
+                .anyMatch(rule -> rule.meterId() != 0)) {
+              ratesBesideRequest.add(getGrownMbps());
+            }
+          }
+        });
+    reserve(createRequest("added", "xb", 900, 1000));
+    assertTrue(Collections.max(ratesBesideRequest) <= 100, ratesBesideRequest::toString);
+    assertTrue(getGrownMbps() > 80);
 
     getSwitch("a").setControllers(MEMBER_IDS);
     deployment.getEvents().runFor(10_000);
-    reserve(request);
+    assertNull(findLimitRule());
+    assertEquals(1, getSwitch("x").getTables().listMeters().size());
+    assertEquals(List.of(), losses);
   }
 
   @Test
-  void requestsUseTheLinksAndTheBandwidthThatLostTrafficCannotReach() {
+  void limitFollowsTheBookingsAndOutlastsRestarts() {
+    startCluster(1000);
+    loseGrowth();
+    reserve(createRequest("small", "xb", 5, 1000));
+    assertTrue(getGrownMbps() > 800);
+    call(ReservationServiceGrpc.getResizeMethod(), createResize("small", 988));
+    assertEquals(12, getGrownMbps());
+
+    deployment.getHosts().forEach(ControllerHost::cutPower);
+    getSwitch("x").getTables().clear();
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(15_000);
+    assertEquals(12, getGrownMbps());
+
+    call(
+        ReservationServiceGrpc.getReleaseMethod(),
+        ReleaseRequest.newBuilder().setId("small").build());
+    deployment.getEvents().runFor(5_000);
+    assertNull(findLimitRule());
+  }
+
+  @Test
+  void linkWithoutBookingsIsClosedForARequestThatNeedsAllBandwidth() {
+    startCluster(1000);
+    reserve(createRequest("egress", "zb", 1, 3000));
+    call(
+        ReservationServiceGrpc.getReleaseMethod(),
+        ReleaseRequest.newBuilder().setId("grown").build());
+    loseHistory(() -> grown = reserve(createRequest("lost", 900, 2000)));
+    reserve(createRequest("added", "xb", 1000, 1000));
+    assertTrue(findLimitRule().isDropRule());
+    assertFalse(isDelivered(grown));
+  }
+
+  @Test
+  void requestsPreferTheLinksAndTheBandwidthThatLostTrafficCannotReach() {
     startCluster(1500);
     loseGrowth();
     reserve(createRequest("reverse", "bx", 1500, 1000));
-    reserve(createRequest("beside", "xb", 490, 1000));
-    assertReserveRefused(createRequest("above", "xb", 1, 1000));
+    reserve(createRequest("beside", "xb", 500, 1000));
     reserve(createRequest("detour", "xb", 900, 100_000));
     assertEquals("xzb", readPaths().get("detour"));
+    assertNull(findLimitRule());
   }
 
   @Test
-  void reservationShrinksButNeitherGrowsNorPreempts() {
+  void neighborWithoutAFreeMeterLeavesTheBandwidthWithheld() {
+    Topology.Builder topology = createTopology(2000);
+    topology.getNodesBuilder(2).setMaxMeters(0);
+    topology.addLinks(createLinkFromX("z", /* port= */ 3, 1000));
+    startCluster(topology);
+    reserve(createRequest("kept", "zb", 1000, 3000));
+    loseGrowth();
+    assertReserveRefused(createRequest("added", "zb", 900, 100_000));
+    assertNull(findLimitRule());
+  }
+
+  @Test
+  void requestThatNoLimitMakesFitChangesNothing() {
     startCluster(1000);
     reserve(createRequest("kept", "xb", 100, 1000));
     loseGrowth();
     call(ReservationServiceGrpc.getResizeMethod(), createResize("kept", 50));
+    deployment.getEvents().runFor(1_000);
+    long grownMbps = getGrownMbps();
+    List<Reservation> before = listReservations();
+    assertReserveRefused(createRequest("above", "xb", 939, 1000));
     assertCallRefused(
         Reason.OVERLOADED,
         ERROR_TEXT,
         ReservationServiceGrpc.getResizeMethod(),
-        createResize("kept", 200));
-    List<Reservation> before = listReservations();
+        createResize("kept", 989));
     assertReserveRefused(createRequest("gold", "xb", 990, 1000).toBuilder().setPriority(0).build());
     assertEquals(before, listReservations());
+    assertEquals(grownMbps, getGrownMbps());
+  }
+
+  @Test
+  void pathOfTheBackupIsInstalledAgainBesideALimitedSource() {
+    startCluster(1000);
+    reserve(createRequest("released", "xb", 900, 1000));
+    loseGrowth(() ->
+        call(
+            ReservationServiceGrpc.getReleaseMethod(),
+            ReleaseRequest.newBuilder().setId("released").build()));
+    assertEquals("xb", readPaths().get("released"));
+    assertTrue(getGrownMbps() <= 100);
   }
 
   @Test
@@ -126,19 +221,30 @@ class LostTrafficTest extends ThreeRouteFixture {
   }
 
   @Test
-  void brokenPathWithoutAnotherRouteIsRestoredBesideLostTraffic() {
+  void brokenPathWithoutAnotherRouteIsRestoredBesideALimitedSource() {
     startCluster(1000);
     reserve(createRequest("broken", "zb", 900, 100_000));
     loseGrowth();
     deployment.getDataPlane().setLinkCut(LINK_FROM_Z_TO_B, true);
     deployment.getEvents().runFor(5_000);
+    assertEquals("zxb", readPaths().get("broken"));
+    assertTrue(isDelivered(grown) && getGrownMbps() <= 100);
+  }
+
+  @Test
+  void restorationPrecedesTheLimitThatItNeeds() {
+    startCluster(1000);
+    Reservation broken = reserve(createRequest("broken", "zb", 900, 100_000));
+    loseGrowth();
+    deployment.getDataPlane().setLinkCut(LINK_FROM_Z_TO_B, true);
+    var oldTrace = deployment.getDataPlane().tracePacket(broken);
+    for (int millis = 0;
+        millis < 5_000 && oldTrace.equals(deployment.getDataPlane().tracePacket(broken));
+        millis++) {
+      deployment.getEvents().runFor(1);
+    }
     expectFailure(
-        "WRONG-750",
-        "1800 Mbit/s",
-        () ->
-            assertFalse(
-                readPaths().get("broken").equals("zxb") && isDelivered(grown),
-                "1800 Mbit/s on 1000"));
+        "WRONG-750", "1800 Mbit/s", () -> assertTrue(getGrownMbps() <= 100, "1800 Mbit/s on 1000"));
   }
 
   @Test
@@ -147,12 +253,9 @@ class LostTrafficTest extends ThreeRouteFixture {
   }
 
   @Test
-  void victimWithoutAnotherDetourIsMovedBesideLostTraffic() {
-    String detour = preemptVictim(/* victimMbps= */ 900);
-    expectFailure(
-        "WRONG-750",
-        "1800 Mbit/s",
-        () -> assertFalse(detour.equals("zxb") && isDelivered(grown), "1800 Mbit/s on 1000"));
+  void victimWithoutAnotherDetourIsMovedBesideALimitedSource() {
+    assertEquals("zxb", preemptVictim(/* victimMbps= */ 900));
+    assertTrue(isDelivered(grown) && getGrownMbps() <= 100);
   }
 
   /** Returns the path of the victim after its preemption on the link from z to b. */
@@ -180,7 +283,7 @@ class LostTrafficTest extends ThreeRouteFixture {
                 deployment.startCall(
                     id,
                     ReservationServiceGrpc.getReserveMethod(),
-                    createRequest("deferred" + id, "xb", 900, 1000)))
+                    createRequest("deferred" + id, "xb", 990, 1000)))
             .toList();
     calls.forEach(call -> assertEquals(Reason.OVERLOADED, call.awaitCompletion().getReason()));
     deployment.getEvents().runFor(100);
@@ -213,6 +316,22 @@ class LostTrafficTest extends ThreeRouteFixture {
   private void assertReserveRefused(ReserveRequest request) {
     assertCallRefused(
         Reason.OVERLOADED, ERROR_TEXT, ReservationServiceGrpc.getReserveMethod(), request);
+  }
+
+  private FlowRule findLimitRule() {
+    return getSwitch("x").getTables().findRule(TransitRules.getLimitKey(/* inPort= */ 1));
+  }
+
+  /** Returns the rate that the meters of a and x admit for the grown reservation. */
+  private long getGrownMbps() {
+    FlowRule limitRule = findLimitRule();
+    long limitKbps =
+        getSwitch("x").getTables().listMeters().stream()
+            .filter(meter -> limitRule != null && meter.meterId() == limitRule.meterId())
+            .mapToLong(meter -> meter.rateKbps())
+            .findAny()
+            .orElse(Long.MAX_VALUE);
+    return Math.min(limitKbps, deployment.getDataPlane().tracePacket(grown).rateKbps()) / 1000;
   }
 
   private boolean isDelivered(Reservation reservation) {

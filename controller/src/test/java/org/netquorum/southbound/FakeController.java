@@ -152,7 +152,7 @@ public final class FakeController
             fixture::retire,
             fixture::setLearnedLimit,
             fixture::reinstallPath,
-            (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
+            (switchIndex, labels, _) -> listedLostLabels.put(switchIndex, labels),
             gateReports::add,
             connectionListener,
             this,

@@ -56,8 +56,15 @@ record LostTraffic(LinkBookings bookings, IntToLongFunction maxMbps) {
             : 0;
     return lostMbps > 0
         && !bookings.hasCapacity(link, bandwidthMbps + lostMbps, heldPaths)
-        && heldPaths.stream()
-            .noneMatch(
-                held -> held.bookedMbps() >= bandwidthMbps && Ints.contains(held.links(), link));
+        && getHeldMbps(link, heldPaths) < bandwidthMbps;
+  }
+
+  /** Returns the booking on {@code link} that a new path shares with {@code heldPaths}. */
+  static long getHeldMbps(int link, List<PathVersion> heldPaths) {
+    return heldPaths.stream()
+        .filter(held -> Ints.contains(held.links(), link))
+        .mapToLong(PathVersion::bookedMbps)
+        .max()
+        .orElse(0);
   }
 }

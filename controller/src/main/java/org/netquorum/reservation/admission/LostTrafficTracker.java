@@ -8,12 +8,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Objects;
-import java.util.function.IntToLongFunction;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReplicaState;
@@ -21,11 +21,11 @@ import org.netquorum.reservation.state.ReplicaState;
 /**
  * Bounds the {@link LostTraffic} after a break in the history (journal/lost-traffic.md). A switch
  * that has not been listed since then forwards with unknown rules and meters. Its packets reach the
- * listed switches over <em>entry links</em>, at most at their capacity, and can then follow only
- * the rules that are older than the break, since all others are deleted or have new labels.
+ * listed switches over <em>entry links</em>, at most at their capacity or limit, and can then
+ * follow only the rules that are older than the break, since all others have new labels.
  */
 final class LostTrafficTracker {
-  /** Beyond these limits, the traffic of all entry links is assumed on each booked link. */
+  /** Beyond these limits, the traffic of all entry links is assumed on each link with rules. */
   private static final int MAX_TRACED_LINK_COUNT = 64;
 
   private static final int MAX_TRACED_RULE_COUNT = 1 << 19;
@@ -39,7 +39,16 @@ final class LostTrafficTracker {
   private int listedSwitchCount = -1;
 
   private IntList entryLinks = IntList.of();
-  private IntToLongFunction maxMbps = _ -> 0;
+  private long totalCapacityMbps;
+  private boolean hasUnlistedSource;
+
+  /** Empty if {@link #entryLinks} exceeds a limit of the trace. */
+  private List<EntryLink> tracedLinks = List.of();
+
+  /** The policy from which {@link #excessMbpsByLink} was computed, or null if that is outdated. */
+  private @Nullable LostTrafficPolicy boundPolicy;
+
+  private Int2LongMap excessMbpsByLink = new Int2LongOpenHashMap();
 
   LostTrafficTracker(ReplicaState state, SwitchStateTable switchStates) {
     this.state = state;
@@ -51,60 +60,132 @@ final class LostTrafficTracker {
     if (state.getRecoverySwitchCount() == 0) {
       return null;
     }
+    updateEntryLinks();
+    if (entryLinks.isEmpty()) {
+      return null;
+    }
+    LinkBookings bookings = state.getBookings();
+    LostTrafficPolicy policy = state.getLostTrafficPolicy();
+    if (tracedLinks.isEmpty()) {
+      long totalMbps = totalCapacityMbps;
+      return new LostTraffic(
+          bookings,
+          link -> bookings.getBookedMbps(link) > 0 || policy.isLinkRetained(link) ? totalMbps : 0);
+    }
+    if (!policy.equals(boundPolicy)) {
+      boundPolicy = policy;
+      excessMbpsByLink = computeExcess(policy);
+    }
+    Int2LongMap excess = excessMbpsByLink;
+    long freedMbps = computeFreedMbps();
+    return new LostTraffic(
+        bookings, link -> excess.containsKey(link) ? excess.get(link) + freedMbps : 0);
+  }
+
+  /** Returns the entry links with their current bookings, or none if they are not traced. */
+  List<EntryLink> listTracedLinks() {
+    updateEntryLinks();
+    List<EntryLink> links =
+        tracedLinks.stream()
+            .map(entry ->
+                entry.bookedMbps == state.getBookings().getBookedMbps(entry.link)
+                    ? entry
+                    : new EntryLink(state, entry.link, entry.segmentLinks))
+            .toList();
+    if (!links.equals(tracedLinks)) {
+      tracedLinks = links;
+      boundPolicy = null;
+    }
+    return links;
+  }
+
+  /** Returns whether an unlisted switch from before the break has a link with a carrier. */
+  boolean hasUnlistedSource() {
+    updateEntryLinks();
+    return hasUnlistedSource;
+  }
+
+  /** The paths that have left the entry links since their trace no longer cover any traffic. */
+  private long computeFreedMbps() {
+    long freedMbps = 0;
+    for (EntryLink entry : tracedLinks) {
+      freedMbps += Math.max(0, entry.bookedMbps - state.getBookings().getBookedMbps(entry.link));
+    }
+    return freedMbps;
+  }
+
+  private Int2LongMap computeExcess(LostTrafficPolicy policy) {
+    Int2LongMap mbpsByLink = new Int2LongOpenHashMap();
+    for (EntryLink entry : tracedLinks) {
+      long boundMbps = policy.getLimit(entry.link).boundMbps();
+      entry
+          .collectReachedLinks()
+          .forEach(
+              link ->
+                  mbpsByLink.mergeLong(link, entry.computeExcessMbps(link, boundMbps), Long::sum));
+    }
+    return mbpsByLink;
+  }
+
+  private void updateEntryLinks() {
     long changeCount = switchStates.getChangeCount();
     int listedCount = state.countListedSwitches();
-    boolean hasNewInventory = inventoryRevision != state.getInventory().getRevision();
-    if (hasNewInventory || viewChangeCount != changeCount || listedSwitchCount != listedCount) {
-      inventoryRevision = state.getInventory().getRevision();
+    Inventory inventory = state.getInventory();
+    boolean hasNewState =
+        inventoryRevision != inventory.getRevision() || listedSwitchCount != listedCount;
+    if (hasNewState || viewChangeCount != changeCount) {
+      inventoryRevision = inventory.getRevision();
       viewChangeCount = changeCount;
       listedSwitchCount = listedCount;
       IntList links = findEntryLinks();
-      if (hasNewInventory || !links.equals(entryLinks)) {
+      if (hasNewState || !links.equals(entryLinks)) {
         entryLinks = links;
-        maxMbps = computeBounds();
+        totalCapacityMbps = links.intStream().mapToLong(inventory::getCapacityMbps).sum();
+        tracedLinks = traceEntryLinks();
+        boundPolicy = null;
       }
     }
-    return entryLinks.isEmpty() ? null : new LostTraffic(state.getBookings(), maxMbps);
   }
 
   private IntList findEntryLinks() {
     Inventory inventory = state.getInventory();
     IntList links = new IntArrayList();
+    hasUnlistedSource = false;
     for (int source = 0; source < state.getRecoverySwitchCount(); source++) {
       if (!state.awaitsLostLabels(source)) {
         continue;
       }
       for (int link : inventory.getOutgoingLinks(source)) {
-        if (!state.awaitsLostLabels(inventory.getTarget(link))
-            && !switchStates.hasLostCarrier(inventory, link)) {
-          links.add(link);
+        if (!switchStates.hasLostCarrier(inventory, link)) {
+          hasUnlistedSource = true;
+          if (!state.awaitsLostLabels(inventory.getTarget(link))) {
+            links.add(link);
+          }
         }
       }
     }
     return links;
   }
 
-  private IntToLongFunction computeBounds() {
-    Inventory inventory = state.getInventory();
-    Int2LongMap mbpsByLink = new Int2LongOpenHashMap();
-    int remainingRuleCount = entryLinks.size() > MAX_TRACED_LINK_COUNT ? 0 : MAX_TRACED_RULE_COUNT;
-    for (int index = 0; index < entryLinks.size() && remainingRuleCount > 0; index++) {
-      int entryLink = entryLinks.getInt(index);
+  private List<EntryLink> traceEntryLinks() {
+    if (entryLinks.size() > MAX_TRACED_LINK_COUNT) {
+      return List.of();
+    }
+    List<EntryLink> traced = new ArrayList<>();
+    int remainingRuleCount = MAX_TRACED_RULE_COUNT;
+    for (int entryLink : entryLinks) {
       var trace = new Trace(remainingRuleCount);
       trace.followEntryLink(entryLink);
-      trace.links.forEach(
-          link -> mbpsByLink.mergeLong(link, inventory.getCapacityMbps(entryLink), Long::sum));
       remainingRuleCount = trace.remainingRuleCount;
+      if (remainingRuleCount <= 0) {
+        return List.of();
+      }
+      traced.add(new EntryLink(state, entryLink, trace.links));
     }
-    if (remainingRuleCount > 0) {
-      return mbpsByLink::get;
-    }
-    LinkBookings bookings = state.getBookings();
-    long totalMbps = entryLinks.intStream().mapToLong(inventory::getCapacityMbps).sum();
-    return link -> bookings.getBookedMbps(link) > 0 ? totalMbps : 0;
+    return traced;
   }
 
-  /** Finds the links that the packets of one entry link can reach. */
+  /** Finds the links that the label stacks of one entry link can reach. */
   private final class Trace {
     final IntSet links = new IntOpenHashSet();
     int remainingRuleCount;
@@ -112,6 +193,7 @@ final class LostTrafficTracker {
     /** Each holds a switch index and a label. */
     private final LongSet visitedRules = new LongOpenHashSet();
 
+    private final IntSet visitedSwitches = new IntOpenHashSet();
     private final IntSet segmentEnds = new IntOpenHashSet();
 
     Trace(int maxRuleCount) {
@@ -120,15 +202,27 @@ final class LostTrafficTracker {
 
     /** A path has at most two segments, and any rule of a switch can start one. */
     void followEntryLink(int entryLink) {
-      int target = state.getInventory().getTarget(entryLink);
-      state.getSharedRules().forEachRule(target, this::followSegment);
+      followAllRules(state.getInventory().getTarget(entryLink));
       for (int splitSwitch : segmentEnds.toIntArray()) {
-        if (remainingRuleCount > 0) {
-          state.getSharedRules().forEachRule(splitSwitch, this::followSegment);
-        }
+        followAllRules(splitSwitch);
       }
-      if (state.hasPerHopPaths()) {
-        state.getIndex().forEachOnLink(entryLink, slot -> addPerHopPaths(slot, entryLink));
+    }
+
+    /** The log has only the link of a retained rule, so any rule of its target can follow it. */
+    private void followAllRules(int firstSwitch) {
+      Inventory inventory = state.getInventory();
+      IntArrayList switches = IntArrayList.of(firstSwitch);
+      while (!switches.isEmpty() && remainingRuleCount-- > 0) {
+        int switchIndex = switches.popInt();
+        if (visitedSwitches.add(switchIndex)) {
+          state.getSharedRules().forEachRule(switchIndex, this::followSegment);
+          for (int link : inventory.getOutgoingLinks(switchIndex)) {
+            if (state.getLostTrafficPolicy().isLinkRetained(link)) {
+              links.add(link);
+              switches.add(inventory.getTarget(link));
+            }
+          }
+        }
       }
     }
 
@@ -144,20 +238,6 @@ final class LostTrafficTracker {
           links.add(outLink);
           rule =
               state.getSharedRules().findRule(state.getInventory().getTarget(outLink), nextLabel);
-        }
-      }
-    }
-
-    /** A per-hop rule matches its link, so it takes only the packets of its own path. */
-    private void addPerHopPaths(int slot, int entryLink) {
-      EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
-      for (int path = record.getFirstPath();
-          path < record.getLength();
-          path = record.getNextPath(path)) {
-        if (!record.hasSegments(path)
-            && record.crossesLink(path, entryLink)
-            && state.awaitsLostLabels(record.getIngress(record.getPathRole(path)))) {
-          links.addAll(IntList.of(record.decodePath(path).links()));
         }
       }
     }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.reservation.state.LostTrafficCodec;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.netquorum.model.DecisionCause;
@@ -29,6 +30,7 @@ final class ProposalDecider {
   private final RestorationRules restorationRules;
   private final InventoryChunkRules chunkRules;
   private final GateDecider gateDecider;
+  private final LostTrafficLimiter limiter;
 
   ProposalDecider(
       DecisionLog log, Scheduler scheduler, Admission.Routing routing, IntSupplier tokenCount) {
@@ -38,6 +40,8 @@ final class ProposalDecider {
     var removalHolds = new RemovalHolds(scheduler);
     var idFences = new ConnectionFences<Long>();
     var lostTraffic = new LostTrafficTracker(state, routing.switchStates());
+    limiter = new LostTrafficLimiter(log, scheduler, lostTraffic, routing.switchStates());
+    limiter.start();
     preemptor = new Preemptor(log, scheduler, searches, routing.switchStates(), lostTraffic);
     requestRules =
         new RequestRules(
@@ -48,6 +52,7 @@ final class ProposalDecider {
             idFences,
             removalHolds,
             lostTraffic,
+            limiter,
             new RefusalDeferrals(state, scheduler),
             unconfirmedResizes,
             new RequestMemoryRules(log, scheduler, tokenCount),
@@ -120,6 +125,8 @@ final class ProposalDecider {
       case GATES -> gateDecider.decideGates(pending, proposal.getGates());
       case LEARNED_LIMIT -> decideLearnedLimit(pending, proposal.getLearnedLimit());
       case LOST_LABELS -> decideLostLabels(pending, proposal.getLostLabels());
+      case ENFORCED_LIMIT ->
+          limiter.decideReport(pending, LostTrafficCodec.decodeLimit(proposal.getEnforcedLimit()));
       case KIND_NOT_SET -> {}
     }
   }
@@ -161,6 +168,8 @@ final class ProposalDecider {
     int switchIndex = labels.getSwitchIndex();
     if (switchIndex >= 0
         && switchIndex < state.getInventory().getSwitchCount()
+        && labels.getRetainedLinksList().stream()
+            .allMatch(link -> link >= 0 && link < state.getInventory().getDirectedLinkCount())
         && state.awaitsLostLabels(switchIndex)) {
       log.getWriter().addLostLabels(labels);
       log.endDecision(DecisionCause.SWITCH_REPORT, pending);

@@ -50,6 +50,7 @@ final class RequestRules {
   private final ConnectionFences<Long> idFences;
   private final RemovalHolds removalHolds;
   private final LostTrafficTracker lostTraffic;
+  private final LostTrafficLimiter limiter;
   private final RefusalDeferrals refusalDeferrals;
   private final UnconfirmedResizes unconfirmedResizes;
   private final RequestMemoryRules memoryRules;
@@ -63,6 +64,7 @@ final class RequestRules {
       ConnectionFences<Long> idFences,
       RemovalHolds removalHolds,
       LostTrafficTracker lostTraffic,
+      LostTrafficLimiter limiter,
       RefusalDeferrals refusalDeferrals,
       UnconfirmedResizes unconfirmedResizes,
       RequestMemoryRules memoryRules,
@@ -75,6 +77,7 @@ final class RequestRules {
     this.idFences = idFences;
     this.removalHolds = removalHolds;
     this.lostTraffic = lostTraffic;
+    this.limiter = limiter;
     this.supersededRetries = supersededRetries;
     this.refusalDeferrals = refusalDeferrals;
     this.switchStates = switchStates;
@@ -192,21 +195,26 @@ final class RequestRules {
   }
 
   /**
-   * Searches for another route, or waits for switches that are about to be listed. Returns false if
-   * the request must be refused.
+   * Searches for another route, or waits for lower limits and for switches that are about to be
+   * listed. Returns false if the request must be refused.
    */
   private boolean tryAvoidLostTraffic(
       PendingProposal pending, Request request, @Nullable Resize resize) {
     LostTraffic traffic = lostTraffic.findLostTraffic();
     PathRequirement path = createRequirement(request, resize);
-    return (traffic != null
-            && (resize == null || !resize.keepsPath(state.getBookings()))
-            && searches.<Route>trySearch(
-                pending,
-                search -> traffic.findRoute(search, path),
-                route -> decideRequest(pending, replaceSearch(request, route).build()),
-                () -> decideRequest(pending, request)))
-        || refusalDeferrals.tryDeferUntilTimeout(pending, () -> restartRequest(pending, request));
+    if (resize != null && resize.keepsPath(state.getBookings())) {
+      resize.record().listCurrentPaths().forEach(kept -> limiter.addDemand(kept.links(), path));
+    } else if (traffic != null
+        && searches.<Route>trySearch(
+            pending,
+            search -> traffic.findRoute(search, path),
+            route -> decideRequest(pending, replaceSearch(request, route).build()),
+            () -> decideRequest(pending, request))) {
+      return true;
+    } else {
+      request.getCandidatesList().forEach(route -> limiter.addDemand(Routes.getAllLinks(route), path));
+    }
+    return refusalDeferrals.tryDeferUntilTimeout(pending, () -> restartRequest(pending, request));
   }
 
   private boolean hasFreeBandwidth(Request dryRun) {

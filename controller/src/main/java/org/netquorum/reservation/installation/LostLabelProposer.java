@@ -1,5 +1,7 @@
 package org.netquorum.reservation.installation;
 
+import org.netquorum.reservation.state.LostTrafficCodec;
+import org.netquorum.model.TrafficLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -26,7 +28,7 @@ public final class LostLabelProposer implements LostLabelListener {
   }
 
   @Override
-  public void onLostLabelsListed(int switchIndex, int[] labels) {
+  public void onLostLabelsListed(int switchIndex, int[] labels, int[] outLinks) {
     if (!state.awaitsLostLabels(switchIndex) || batchesBySwitch.containsKey(switchIndex)) {
       return;
     }
@@ -39,11 +41,23 @@ public final class LostLabelProposer implements LostLabelListener {
         LostLabels.newBuilder()
             .setSwitchIndex(switchIndex)
             .addAllLabels(IntList.of(unlogged))
+            .addAllRetainedLinks(
+                state.getLostTrafficPolicy().retainsRules() ? IntList.of(outLinks) : IntList.of())
             .setLast(unlogged.length < MAX_BATCH_SIZE)
             .build();
     ProposedBatch batch = new ProposedBatch(message);
     batchesBySwitch.put(switchIndex, batch);
     log.propose(WorkClass.CONFIRMATION, Proposal.newBuilder().setLostLabels(message), batch);
+  }
+
+  @Override
+  public void onTrafficLimitEnforced(TrafficLimit limit) {
+    if (log.isReady() && limit.equals(state.getLostTrafficPolicy().getLimit(limit.link()))) {
+      log.propose(
+          WorkClass.CONFIRMATION,
+          Proposal.newBuilder().setEnforcedLimit(LostTrafficCodec.encodeLimit(limit)),
+          TableLimitProposer.NO_RETRY);
+    }
   }
 
   private final class ProposedBatch implements ProposalTracker.Proposer {

@@ -12,6 +12,17 @@ import org.netquorum.runtime.WorkClass;
 
 /** Logs the limits that owners learn. It resends nothing, since an owner repeats its report. */
 public final class TableLimitProposer implements TableLimitListener {
+  /** For a report that its owner repeats. */
+  static final ProposalTracker.Proposer NO_RETRY = new ProposalTracker.Proposer() {
+            @Override
+            public boolean isAwaited(long proposalId) {
+              return false;
+            }
+
+            @Override
+            public void onLost() {}
+          };
+
   private final ReservationLog log;
   private final ReservationStateMachine state;
 
@@ -27,15 +38,7 @@ public final class TableLimitProposer implements TableLimitListener {
       log.propose(
           WorkClass.CONFIRMATION,
           Proposal.newBuilder().setLearnedLimit(learned),
-          new ProposalTracker.Proposer() {
-            @Override
-            public boolean isAwaited(long proposalId) {
-              return false;
-            }
-
-            @Override
-            public void onLost() {}
-          });
+          NO_RETRY);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.reservation.wire.StoredLostTraffic;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -203,7 +204,7 @@ public final class BlockReader {
       }
       case ADVANCE_TIME -> elapsedMillis = readLong();
       case RAISE_VERSION -> clusterVersion = readInt();
-      case LOST_LABELS, LEARN_LIMIT, SET_GATES -> readBytes();
+      case LOST_LABELS, LEARN_LIMIT, SET_GATES, SET_LOST_TRAFFIC -> readBytes();
       case INVENTORY_CHUNK -> {
         originId = readInt();
         accepted = readInt() != 0;
@@ -429,6 +430,10 @@ public final class BlockReader {
 
   StoredGates decodeGates() {
     return decodeMessage(StoredGates.parser());
+  }
+
+  StoredLostTraffic decodeLostTraffic() {
+    return decodeMessage(StoredLostTraffic.parser());
   }
 
   LostLabels decodeLostLabels() {

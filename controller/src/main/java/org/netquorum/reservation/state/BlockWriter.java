@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.reservation.wire.StoredLostTraffic;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.charset.StandardCharsets;
@@ -283,6 +284,12 @@ public final class BlockWriter {
   public void addLostLabels(LostLabels labels) {
     writeTag(Operation.LOST_LABELS);
     writeBytes(labels.toByteArray());
+  }
+
+  /** Changes the policy for the traffic of a lost history. */
+  public void addSetLostTraffic(StoredLostTraffic change) {
+    writeTag(Operation.SET_LOST_TRAFFIC);
+    writeBytes(change.toByteArray());
   }
 
   /** Replaces a learned limit of a switch. It may be below the bookings. */

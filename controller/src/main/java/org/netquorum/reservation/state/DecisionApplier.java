@@ -125,7 +125,10 @@ final class DecisionApplier {
         case LEARN_LIMIT ->
             store.getBookings().getTables().setLearnedLimit(reader.decodeLearnedLimit());
         case SET_GATES -> setGates(GateCodec.decodeGates(reader.decodeGates()));
-        case LOST_LABELS -> store.addLostLabels(reader.decodeLostLabels());
+        case LOST_LABELS -> state.addLostLabels(reader.decodeLostLabels());
+        case SET_LOST_TRAFFIC ->
+            state.lostTrafficPolicy =
+                LostTrafficCodec.applyChange(state.lostTrafficPolicy, reader.decodeLostTraffic());
         case RAISE_VERSION -> raiseVersion(reader.getClusterVersion());
         case REQUEST_RESULT, RESTORATION_RESULT -> observer.onResult(operation, reader);
       }

@@ -33,5 +33,6 @@ public enum Operation {
   SWAP_LEGS,
   RETIRE_STANDBY,
   /** This and all later operations need cluster version 5. */
-  RAISE_VERSION
+  RAISE_VERSION,
+  SET_LOST_TRAFFIC
 }

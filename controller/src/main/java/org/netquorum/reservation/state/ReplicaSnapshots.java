@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.LostTrafficPolicy;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -66,6 +67,9 @@ final class ReplicaSnapshots {
     state.abandonedReleases.writeHeader(header);
     if (!state.gates.isEmpty()) {
       header.setGates(GateCodec.encodeGates(state.gates.listGates()));
+    }
+    if (!state.lostTrafficPolicy.isEmpty()) {
+      header.setLostTraffic(LostTrafficCodec.encodePolicy(state.lostTrafficPolicy));
     }
     EventCapture capturedEvents = state.events.captureEvents();
     if (capturedEvents.getLastNumber() > 0) {
@@ -140,6 +144,10 @@ final class ReplicaSnapshots {
     state.abandonedReleases = AbandonedReleases.readHeader(header, state.getInventory());
     state.recoverySequence = header.getRecoverySequence();
     state.recoverySwitchCount = header.getRecoverySwitchCount();
+    if (header.hasLostTraffic()) {
+      state.lostTrafficPolicy =
+          LostTrafficCodec.applyChange(LostTrafficPolicy.AFTER_BREAK, header.getLostTraffic());
+    }
     state.watchPositionOffset = header.getWatchPositionOffset();
     state.cancelledReserves.loadKeys(header.getCancelledReservesList());
     state.uploads.load(header.getUploadsList());

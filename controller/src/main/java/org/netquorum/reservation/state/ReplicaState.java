@@ -1,5 +1,7 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.reservation.wire.LostLabels;
+import org.netquorum.model.LostTrafficPolicy;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -74,6 +76,7 @@ public final class ReplicaState {
   long timeMillis;
   volatile int clusterVersion = VersionRange.SUPPORTED.max();
   volatile PortGates gates = PortGates.NONE;
+  volatile LostTrafficPolicy lostTrafficPolicy = LostTrafficPolicy.NONE;
   volatile Tenants tenants = Tenants.INITIAL;
   boolean areNoticesClosed = true;
   AbandonedReleases abandonedReleases = AbandonedReleases.EMPTY;
@@ -123,6 +126,7 @@ public final class ReplicaState {
     copy.timeMillis = timeMillis;
     copy.clusterVersion = clusterVersion;
     copy.gates = gates;
+    copy.lostTrafficPolicy = lostTrafficPolicy;
     copy.tenants = tenants;
     copy.abandonedReleases = abandonedReleases;
     copy.recoverySequence = recoverySequence;
@@ -266,6 +270,7 @@ public final class ReplicaState {
     if (clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0) {
       recoverySequence = floor;
       recoverySwitchCount = inventory.getSwitchCount();
+      lostTrafficPolicy = LostTrafficPolicy.AFTER_BREAK;
       timeMillis = Math.max(timeMillis, timeMicros / 1000);
       events.skipLostNumbers(timeMicros);
       events.startChange(timeMillis, floor, DecisionCause.MAINTENANCE, EventHistory.NO_LINK, 0, 0);
@@ -284,6 +289,26 @@ public final class ReplicaState {
   /** Returns the number of switch indexes at {@link #getRecoverySequence}, or 0. */
   public int getRecoverySwitchCount() {
     return recoverySwitchCount;
+  }
+
+  /** Callable from any thread. */
+  public LostTrafficPolicy getLostTrafficPolicy() {
+    return lostTrafficPolicy;
+  }
+
+  /** The policy changes first, since an owner reads it once its switch counts as listed. */
+  void addLostLabels(LostLabels labels) {
+    if (labels.getLast()) {
+      lostTrafficPolicy =
+          lostTrafficPolicy
+              .withRetainedLinks(labels.getRetainedLinksList())
+              .withoutLimitsFrom(getInventory(), labels.getSwitchIndex());
+    }
+    store.addLostLabels(labels);
+  }
+
+  public boolean hasUnconfirmedRecords() {
+    return store.getCounts().unconfirmed() > 0;
   }
 
   /** Returns the number of switches whose lost labels are logged since the last break. */

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.model.LostTrafficPolicy;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -117,6 +118,11 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   @Override
   public boolean exceedsDeclaredRuleLimit(int switchIndex) {
     return getBookings().getTables().exceedsDeclaredRuleLimit(switchIndex);
+  }
+
+  @Override
+  public LostTrafficPolicy getLostTrafficPolicy() {
+    return state.getLostTrafficPolicy();
   }
 
   @Override
@@ -353,7 +359,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   @Override
   public boolean hasUnconfirmedRecords() {
-    return getCounts().unconfirmed() > 0;
+    return state.hasUnconfirmedRecords();
   }
 
   public ReservationCounts getCounts() {

@@ -110,17 +110,49 @@ public final class TransitRules {
     if (pipeline.dialect() == Dialect.OPEN_VSWITCH) {
       rules.addAll(Pseudowire.createStaticRules(pipeline));
     }
-    List<Action> detachment = new ArrayList<>();
-    LabelActions.addTagDetachment(pipeline.dialect(), detachment);
-    Instruction goToPopTable = new Instruction.GotoTable(pipeline.getFirstPrivateTable());
-    List<Instruction> entry =
-        detachment.isEmpty()
-            ? List.of(goToPopTable)
-            : List.of(new Instruction.ApplyActions(detachment), goToPopTable);
+    List<Instruction> entry = createEntryInstructions(pipeline);
     for (int port : linkPorts) {
       rules.add(Pipeline.createOwnRule(getSegmentEntryKey(port), 0, entry));
     }
     return rules;
+  }
+
+  private static List<Instruction> createEntryInstructions(Pipeline pipeline) {
+    List<Action> detachment = new ArrayList<>();
+    LabelActions.addTagDetachment(pipeline.dialect(), detachment);
+    Instruction goToPopTable = new Instruction.GotoTable(pipeline.getFirstPrivateTable());
+    return detachment.isEmpty()
+        ? List.of(goToPopTable)
+        : List.of(new Instruction.ApplyActions(detachment), goToPopTable);
+  }
+
+  /** Creates a segment entry that passes {@code meterId}, or that drops all packets if it is 0. */
+  public static FlowRule createLimitRule(Pipeline pipeline, int inPort, int meterId) {
+    List<Instruction> instructions = new ArrayList<>();
+    if (meterId != 0) {
+      instructions.add(new Instruction.Meter(meterId));
+      instructions.addAll(createEntryInstructions(pipeline));
+    }
+    return Pipeline.createOwnRule(getLimitKey(inPort), 0, instructions);
+  }
+
+  public static FlowKey getLimitKey(int inPort) {
+    return new FlowKey(0, Pipeline.SEGMENT_ENTRY_PRIORITY + 1, STACK_MATCH.withInPort(inPort));
+  }
+
+  public static boolean isLimitKey(FlowKey key) {
+    return key.priority() == Pipeline.SEGMENT_ENTRY_PRIORITY + 1
+        && key.equals(getLimitKey(key.match().inPort()));
+  }
+
+  /** Returns whether {@code rule} is a shared rule that forwards or ends a segment. */
+  public static boolean isSegmentRule(Pipeline pipeline, FlowRule rule) {
+    int label = findSharedLabel(pipeline, rule.getKey());
+    long revision = rule.createdRevision();
+    return label >= 0
+        && (rule.equals(createPopRule(pipeline, label, revision))
+            || rule.equals(
+                createSwapRule(pipeline, label, revision, rule.outLabel(), rule.outPort())));
   }
 
   public static FlowKey getSegmentEntryKey(int inPort) {

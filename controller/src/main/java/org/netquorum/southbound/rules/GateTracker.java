@@ -120,6 +120,10 @@ final class GateTracker {
             && !table.hasHopRule(port));
   }
 
+  boolean isPortClosed(int inPort) {
+    return closedInPorts.contains(inPort);
+  }
+
   List<FlowRule> createRules() {
     return Stream.concat(
             streamRulePorts().sorted().mapToObj(this::createRule),

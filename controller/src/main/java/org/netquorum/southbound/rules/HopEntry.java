@@ -122,7 +122,11 @@ final class HopEntry extends RuleEntry {
 
   @Override
   Deletion getDeletion() {
-    return !isClaimed() && hasInstalledRule() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;
+    return !isClaimed() && hasInstalledRule() && !isRetained() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;
+  }
+
+  private boolean isRetained() {
+    return otherInstalledRule != null && table.getLostTraffic().retainsRule(otherInstalledRule);
   }
 
   /** Returns whether {@code controllerId} was sent a confirmation for {@code decision}. */
@@ -160,7 +164,7 @@ final class HopEntry extends RuleEntry {
     HopRule target = getTarget();
     if (target == null) {
       subscriberIds = null;
-      return DesiredState.EMPTY;
+      return isRetained() ? null : DesiredState.EMPTY;
     }
     if (!holdsRule(target)) {
       return DesiredState.of(createRule(target));

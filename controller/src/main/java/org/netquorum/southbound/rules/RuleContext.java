@@ -1,5 +1,7 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.model.TrafficLimit;
+import org.netquorum.model.LostTrafficPolicy;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -32,6 +34,8 @@ public record RuleContext(
     IntSupplier firstMeterId,
     IntSupplier lowestMeterId,
     LongSupplier recoverySequence,
+    Supplier<LostTrafficPolicy> lostTrafficPolicy,
+    Consumer<TrafficLimit> trafficLimitListener,
     MeterBurst meterBurst,
     HopConfirmationTracker hopConfirmations,
     HopExchange hopExchange,

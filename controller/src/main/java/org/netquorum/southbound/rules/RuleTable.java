@@ -58,7 +58,8 @@ public final class RuleTable {
       OverlapGuard overlapGuard,
       StaticRuleSet staticRules,
       GateTracker gates,
-      PeerGuard peerGuard) {}
+      PeerGuard peerGuard,
+      LostTrafficEnforcer lostTraffic) {}
 
   private final int switchIndex;
   private final RuleContext context;
@@ -155,16 +156,16 @@ public final class RuleTable {
     return HopRule.createKey(context.inventory().get(), id);
   }
 
-  /**
-   * Installs {@code earlyRule} if the switch is reconciled and nothing else uses the match. It is
-   * not booked yet, so it must leave a quarter of the limit to the rules that are.
-   */
+  /** Rules that are not booked must leave a quarter of the limit to those that are. */
+  boolean hasUnbookedRuleEntry() {
+    return 4L * (hops.size() + ingresses.size() + fixedEntries.size() + 1)
+        <= 3L * getAttachment().reconciler().getOccupancy(TableKind.RULES).getLimit().get();
+  }
+
+  /** Installs {@code earlyRule} if the switch is reconciled and nothing else uses the match. */
   public void putEarlyRule(EarlyRule earlyRule) {
     long key = createKey(earlyRule.hop().getId());
-    if (attachment != null
-        && !hops.containsKey(key)
-        && 4L * (hops.size() + ingresses.size() + fixedEntries.size() + 1)
-            <= 3L * attachment.reconciler().getOccupancy(TableKind.RULES).getLimit().get()) {
+    if (attachment != null && !hops.containsKey(key) && hasUnbookedRuleEntry()) {
       checkGraphRevision();
       HopEntry entry = getHopEntry(key);
       entry.setEarlyRule(earlyRule);
@@ -245,8 +246,14 @@ public final class RuleTable {
     getStaticRules().setForeignRules(foreign);
   }
 
-  /** Gives a new link its static rules. Callers check that before a path can cross the link. */
+  /**
+   * Gives a new link its static rules, and removes the limit of a link whose source is listed.
+   * Callers check that before a path can cross the link.
+   */
   public void checkGraphRevision() {
+    if (attachment != null) {
+      attachment.lostTraffic().checkPolicy();
+    }
     if (attachment != null && graphRevision != context.inventory().get().getGraphRevision()) {
       updateStaticRules().forEach(this::enqueue);
     }
@@ -263,6 +270,9 @@ public final class RuleTable {
 
   /** Adapts the static rules to probe results and bookings, whose changes cause no call. */
   public void checkPorts() {
+    if (attachment != null) {
+      attachment.lostTraffic().checkPolicy();
+    }
     if (attachment != null
         && (attachment.peerGuard().updateBlockedPorts()
             || getGates().updateVacatedPorts(unusedLinks))) {
@@ -336,7 +346,18 @@ public final class RuleTable {
             listedRules.stream()
                 .allMatch(rule -> rule.isOwn() || !rule.getKey().equals(gate.getKey())))
         .forEach(rules::add);
+    getLostTraffic().applyPolicy();
     return getStaticRules().setRules(rules);
+  }
+
+  /** Returns whether neither a gate nor the peer guard closes the port of a link. */
+  boolean acceptsLabelStacks(int inPort) {
+    return !getGates().isPortClosed(inPort)
+        && !getAttachment().peerGuard().getBlockedPorts().contains(inPort);
+  }
+
+  void enqueueUnclaimedHops() {
+    hops.values().stream().filter(entry -> !entry.isClaimed()).forEach(this::enqueue);
   }
 
   /** {@code gates} are those of the links from and to the switch. */
@@ -417,7 +438,10 @@ public final class RuleTable {
             new OverlapGuard(),
             new StaticRuleSet(this),
             new GateTracker(this, switchIndex),
-            new PeerGuard(context, switchIndex));
+            new PeerGuard(context, switchIndex),
+            // Omitted rules are listed only after the deletion of the others.
+            new LostTrafficEnforcer(this, switchIndex,
+                context.lostTrafficPolicy().get().retainsRules() && actual.omittedRuleCount == 0));
     addListedMeters(actual);
     List<FlowRule> rules = sentinels.adoptSentinels(actual.rules);
     for (FlowRule rule : rules) {
@@ -513,6 +537,7 @@ public final class RuleTable {
     getAttachment().reconciler().close();
     getAttachment().sentinels().close();
     getGates().close();
+    getLostTraffic().close();
     attachment = null;
     listedRules = List.of();
     fixedEntries.clear();
@@ -680,6 +705,10 @@ public final class RuleTable {
     return getAttachment().gates();
   }
 
+  LostTrafficEnforcer getLostTraffic() {
+    return getAttachment().lostTraffic();
+  }
+
   StaticRuleSet getStaticRules() {
     return getAttachment().staticRules();
   }
@@ -736,7 +765,7 @@ public final class RuleTable {
   }
 
   FixedEntry getFixedEntry(FlowKey key) {
-    return fixedEntries.computeIfAbsent(key, _ -> new FixedEntry(this, key));
+    return fixedEntries.computeIfAbsent(key, _ -> TransitRules.isLimitKey(key) ? new TrafficLimitEntry(this, key) : new FixedEntry(this, key));
   }
 
   boolean tryAddFixedEntry(FlowKey key, FixedEntry entry) {

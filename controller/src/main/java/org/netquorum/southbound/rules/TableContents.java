@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import org.netquorum.southbound.openflow.TransitRules;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +57,17 @@ public final class TableContents {
         .map(rule -> Pipeline.getReservationMatch(rule.getKey()))
         .filter(match -> match.isMpls() && match.inPort() == 0 && !claimed.contains(match))
         .mapToInt(FlowMatch::label)
+        .toArray();
+  }
+
+  /** Returns the links on which a listed rule forwards a segment that {@code table} lacks. */
+  public int[] findUnclaimedLinks(RuleTable table, Pipeline pipeline, int switchIndex) {
+    return rules.stream()
+        .filter(rule -> table.isOrphanHop(pipeline, rule) && TransitRules.isSegmentRule(pipeline, rule))
+        .mapToInt(FlowRule::outPort)
+        .distinct()
+        .map(port -> table.getContext().inventory().get().findLink(switchIndex, port))
+        .filter(link -> link >= 0)
         .toArray();
   }
 

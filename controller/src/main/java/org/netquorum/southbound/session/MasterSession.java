@@ -392,7 +392,8 @@ final class MasterSession {
         // The rules are the only evidence of these labels, so they stay until the log has them.
         context
             .lostLabelListener()
-            .onLostLabelsListed(owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()));
+            .onLostLabelsListed(owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()),
+                contents.findUnclaimedLinks(owned.getRules(), channel.getPipeline(), owned.getIndex()));
         scheduleInState(READ_RETRY_NANOS, this::reconcileIfReady);
         return;
       }

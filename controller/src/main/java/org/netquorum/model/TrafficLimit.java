@@ -1,0 +1,26 @@
+package org.netquorum.model;
+
+/**
+ * The rate at which the target of a directed link accepts label stacks from a source that has not
+ * been listed since a break in the history (journal/lost-traffic.md).
+ *
+ * @param limitMbps the rate that the target must enforce, or {@link #NO_LIMIT}
+ * @param boundMbps the highest rate that it may still accept, which exceeds {@code limitMbps} until
+ *     it has confirmed that
+ * @param number the sequence number of the decision that set {@code limitMbps}
+ */
+public record TrafficLimit(int link, long limitMbps, long boundMbps, long number) {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
+  public boolean isConfirmed() {
+    return boundMbps == limitMbps;
+  }
+
+  public TrafficLimit withLimit(long newLimitMbps, long sequence) {
+    return new TrafficLimit(link, newLimitMbps, Math.max(boundMbps, newLimitMbps), sequence);
+  }
+
+  public TrafficLimit withConfirmation() {
+    return new TrafficLimit(link, limitMbps, limitMbps, number);
+  }
+}

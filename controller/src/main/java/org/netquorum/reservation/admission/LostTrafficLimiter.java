@@ -1,0 +1,239 @@
+package org.netquorum.reservation.admission;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LostTrafficPolicy;
+import org.netquorum.model.SwitchState;
+import org.netquorum.model.SwitchStateTable;
+import org.netquorum.model.TableKind;
+import org.netquorum.model.TrafficLimit;
+import org.netquorum.model.DecisionCause;
+import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.LostTrafficCodec;
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.runtime.Scheduler;
+import org.netquorum.model.VersionRange;
+
+/**
+ * Decides the {@link LostTrafficPolicy}, for the duration of one leadership. An entry link gets a
+ * limit only if its traffic may not fit beside the bookings and the waiting requests. That limit is
+ * nearly the highest that fits, and passes at least the booked traffic.
+ */
+final class LostTrafficLimiter {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Outlasts the deferral of a request, so that its retry finds the limit in place. */
+  private static final long DEMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The time for the last listed sources to leave the retained rules. */
+  private static final long RETENTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A new limit leaves one part in this many of the spare bandwidth to later requests. */
+  private static final int SLACK_DIVISOR = 8;
+
+  /** The booking that a link will have with a deferred request. */
+  private record LinkDemand(long bookedMbps, long deadlineNanos) {}
+
+  private final DecisionLog log;
+  private final ReplicaState state;
+  private final Scheduler scheduler;
+  private final LostTrafficTracker tracker;
+  private final SwitchStateTable switchStates;
+  private final Int2ObjectMap<LinkDemand> demandsByLink = new Int2ObjectOpenHashMap<>();
+
+  /** By reached link, the entry links that reach it. */
+  private Int2ObjectMap<List<EntryLink>> entriesByLink = new Int2ObjectOpenHashMap<>();
+
+  private List<EntryLink> indexedEntries = List.of();
+  private long retentionDeadlineNanos;
+
+  LostTrafficLimiter(
+      DecisionLog log,
+      Scheduler scheduler,
+      LostTrafficTracker tracker,
+      SwitchStateTable switchStates) {
+    this.log = log;
+    this.scheduler = scheduler;
+    this.tracker = tracker;
+    this.switchStates = switchStates;
+    state = log.getState();
+    retentionDeadlineNanos = scheduler.getNanos() + RETENTION_TIMEOUT_NANOS;
+  }
+
+  /** A break is the first entry of a leadership, so a leader that has seen none needs no polls. */
+  void start() {
+    if (state.getRecoverySequence() != 0) {
+      scheduler.schedule(
+          POLL_PERIOD_NANOS,
+          () -> {
+            if (!log.isClosed()) {
+              updatePolicy();
+              start();
+            }
+          });
+    }
+  }
+
+  /** Lowers the limits at the next poll, if {@code path} then fits on the forward {@code links}. */
+  void addDemand(int[] links, PathRequirement path) {
+    for (int link : links) {
+      addDemand(link, path.bandwidthMbps() - LostTraffic.getHeldMbps(link, path.heldPaths()));
+      if (path.isBidirectional()) {
+        addDemand(
+            link ^ 1,
+            path.bandwidthMbps() - LostTraffic.getHeldMbps(link ^ 1, path.heldReversePaths()));
+      }
+    }
+  }
+
+  private void addDemand(int link, long addedMbps) {
+    List<EntryLink> entries = entriesByLink.get(link);
+    if (entries != null && addedMbps > 0 && computeSpareMbps(link, entries) >= addedMbps) {
+      demandsByLink.merge(
+          link,
+          new LinkDemand(
+              state.getBookings().getBookedMbps(link) + addedMbps,
+              scheduler.getNanos() + DEMAND_TIMEOUT_NANOS),
+          (earlier, added) -> earlier.bookedMbps() > added.bookedMbps() ? earlier : added);
+    }
+  }
+
+  /** An outdated or repeated report gets no decision. */
+  void decideReport(PendingProposal pending, TrafficLimit reported) {
+    if (!reported.isConfirmed()
+        && reported.equals(state.getLostTrafficPolicy().getLimit(reported.link()))) {
+      log.getWriter()
+          .addSetLostTraffic(
+              LostTrafficCodec.encodeChange(
+                  List.of(reported.withConfirmation()), /* endsRetention= */ false));
+      log.endDecision(DecisionCause.SWITCH_REPORT, pending);
+    }
+  }
+
+  private void updatePolicy() {
+    if (state.getClusterVersion() < VersionRange.SECOND_VERSION || !log.isWritable()) {
+      return;
+    }
+    long nowNanos = scheduler.getNanos();
+    demandsByLink.values().removeIf(demand -> nowNanos - demand.deadlineNanos() >= 0);
+    if (tracker.hasUnlistedSource()) {
+      retentionDeadlineNanos = nowNanos + RETENTION_TIMEOUT_NANOS;
+    }
+    LostTrafficPolicy policy = state.getLostTrafficPolicy();
+    boolean endsRetention =
+        policy.retainsRules()
+            && !tracker.hasUnlistedSource()
+            && (!state.hasUnconfirmedRecords() || nowNanos - retentionDeadlineNanos >= 0);
+    Map<Integer, Long> limitsByLink = selectChangedLimits(policy);
+    if (endsRetention || !limitsByLink.isEmpty()) {
+      long sequence = log.getWriter().getSequence();
+      List<TrafficLimit> limits = new ArrayList<>();
+      limitsByLink.forEach(
+          (link, mbps) -> limits.add(policy.getLimit(link).withLimit(mbps, sequence)));
+      log.getWriter().addSetLostTraffic(LostTrafficCodec.encodeChange(limits, endsRetention));
+      log.endDecision();
+    }
+  }
+
+  private Map<Integer, Long> selectChangedLimits(LostTrafficPolicy policy) {
+    List<EntryLink> entries = tracker.listTracedLinks();
+    indexEntries(entries);
+    Map<Integer, Long> changesByLink = new HashMap<>();
+    policy.listLimits().forEach(limit -> changesByLink.put(limit.link(), TrafficLimit.NO_LIMIT));
+    Map<EntryLink, Long> maxLimits = computeMaxLimits();
+    for (EntryLink entry : entries) {
+      long currentMbps = policy.getLimit(entry.link).limitMbps();
+      long limitMbps =
+          selectLimit(entry, currentMbps, maxLimits.getOrDefault(entry, TrafficLimit.NO_LIMIT));
+      changesByLink.compute(entry.link, (_, _) -> limitMbps == currentMbps ? null : limitMbps);
+    }
+    return changesByLink;
+  }
+
+  private void indexEntries(List<EntryLink> entries) {
+    if (!entries.equals(indexedEntries)) {
+      indexedEntries = entries;
+      entriesByLink = new Int2ObjectOpenHashMap<>();
+      for (EntryLink entry : entries) {
+        for (int link : entry.collectReachedLinks()) {
+          entriesByLink.computeIfAbsent(link, _ -> new ArrayList<>(1)).add(entry);
+        }
+      }
+    }
+  }
+
+  /** Divides the spare bandwidth of each link that may overflow equally among its entry links. */
+  private Map<EntryLink, Long> computeMaxLimits() {
+    LinkBookings bookings = state.getBookings();
+    Map<EntryLink, Long> maxLimits = new HashMap<>();
+    for (Int2ObjectMap.Entry<List<EntryLink>> reached : entriesByLink.int2ObjectEntrySet()) {
+      int link = reached.getIntKey();
+      List<EntryLink> entries = reached.getValue();
+      long bookedMbps = bookings.getBookedMbps(link);
+      LinkDemand demand = demandsByLink.get(link);
+      long addedMbps = demand == null ? 0 : Math.max(0, demand.bookedMbps() - bookedMbps);
+      long unlistedMbps = 0;
+      long excessMbps = 0;
+      for (EntryLink entry : entries) {
+        unlistedMbps += entry.getUnlistedMbps(link);
+        excessMbps += entry.computeExcessMbps(link, TrafficLimit.NO_LIMIT);
+      }
+      // The lost history has not overbooked a link that only its own sources use.
+      if (bookedMbps + addedMbps <= unlistedMbps
+          || excessMbps + addedMbps <= bookings.getFreeMbps(link)) {
+        continue;
+      }
+      long shareMbps = Math.max(0, computeSpareMbps(link, entries) - addedMbps) / entries.size();
+      for (EntryLink entry : entries) {
+        if (entry.isLimitEffective(link)) {
+          maxLimits.merge(entry, entry.getMinLimitMbps() + shareMbps, Math::min);
+        }
+      }
+    }
+    return maxLimits;
+  }
+
+  /** Returns the bandwidth that is left on {@code link} if each entry link has its lowest limit. */
+  private long computeSpareMbps(int link, List<EntryLink> entries) {
+    long spareMbps = state.getBookings().getFreeMbps(link);
+    for (EntryLink entry : entries) {
+      spareMbps -=
+          entry.computeExcessMbps(
+              link, canLimit(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
+    }
+    return spareMbps;
+  }
+
+  /** Keeps a limit that is in the upper half of its range, so that few bookings change it. */
+  private long selectLimit(EntryLink entry, long currentMbps, long maxMbps) {
+    if (maxMbps >= entry.capacityMbps || !canLimit(entry)) {
+      return TrafficLimit.NO_LIMIT;
+    }
+    long rangeMbps = maxMbps - entry.getMinLimitMbps();
+    // A reachable source is about to be listed.
+    boolean keepsLimit =
+        currentMbps > maxMbps
+            ? switchStates.getSwitchState(state.getInventory().getSource(entry.link))
+                == SwitchState.REACHABLE
+            : currentMbps >= maxMbps - rangeMbps / 2;
+    return keepsLimit ? currentMbps : maxMbps - rangeMbps / SLACK_DIVISOR;
+  }
+
+  /** The rule takes the entry that is booked for the link's gate, but no meter is booked. */
+  private boolean canLimit(EntryLink entry) {
+    Inventory inventory = state.getInventory();
+    int target = inventory.getTarget(entry.link);
+    return state
+            .getBookings()
+            .getTables()
+            .getFreeCount(target, TableKind.METERS, /* mayUseHeadroom= */ true)
+        >= indexedEntries.stream().filter(other -> inventory.getTarget(other.link) == target).count();
+  }
+}

@@ -1,0 +1,115 @@
+package org.netquorum.southbound.rules;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LostTrafficPolicy;
+import org.netquorum.model.TrafficLimit;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TransitRules;
+
+/** Applies the {@link LostTrafficPolicy} to one listed switch. */
+final class LostTrafficEnforcer {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final RuleTable table;
+  private final int switchIndex;
+  private LostTrafficPolicy policy = LostTrafficPolicy.NONE;
+  private Map<TrafficLimit, TrafficLimitEntry> entriesByLimit = Map.of();
+
+  /** The ports on which retained rules output. */
+  private IntSet retainedPorts = IntSet.of();
+
+  /** False for the rest of this listing once the retention has ended. */
+  private boolean isRetaining;
+
+  private boolean isPollScheduled;
+
+  LostTrafficEnforcer(RuleTable table, int switchIndex, boolean mayRetainRules) {
+    this.table = table;
+    this.switchIndex = switchIndex;
+    isRetaining = mayRetainRules;
+  }
+
+  /** Returns whether the switch keeps {@code rule}, which it has listed and no path uses. */
+  boolean retainsRule(FlowRule rule) {
+    return isRetaining
+        && TransitRules.isSegmentRule(table.getPipeline(), rule)
+        && (rule.outPort() == 0 || retainedPorts.contains(rule.outPort()));
+  }
+
+  /** Follows the policy and the occupancy of the table, whose changes cause no call. */
+  void checkPolicy() {
+    if (!policy.equals(table.getContext().lostTrafficPolicy().get())
+        || (isRetaining && !table.hasUnbookedRuleEntry())) {
+      applyPolicy();
+    }
+  }
+
+  /** Also call it after a change of the graph, the gates or the blocked ports. */
+  void applyPolicy() {
+    policy = table.getContext().lostTrafficPolicy().get();
+    if (policy.isEmpty() && entriesByLimit.isEmpty() && !isRetaining) {
+      return;
+    }
+    Inventory inventory = table.getContext().inventory().get();
+    Map<TrafficLimit, TrafficLimitEntry> entries = new HashMap<>();
+    IntSet ports = new IntOpenHashSet();
+    for (int link : inventory.getOutgoingLinks(switchIndex)) {
+      int port = inventory.getSourcePort(link);
+      if (policy.isLinkRetained(link)) {
+        ports.add(port);
+      }
+      TrafficLimit limit = policy.getLimit(link ^ 1);
+      // The rule of a limit must not bypass a rule that drops the label stacks of its port.
+      if (limit.limitMbps() != TrafficLimit.NO_LIMIT && table.acceptsLabelStacks(port)) {
+        var entry = (TrafficLimitEntry) table.getFixedEntry(TransitRules.getLimitKey(port));
+        entry.setLimit(limit.limitMbps());
+        entries.put(limit, entry);
+      }
+    }
+    entriesByLimit.values().stream()
+        .filter(entry -> !entries.containsValue(entry))
+        .forEach(entry -> entry.setLimit(TrafficLimit.NO_LIMIT));
+    entriesByLimit = entries;
+    schedulePoll(POLL_PERIOD_NANOS);
+
+    boolean endsRetention = !policy.retainsRules() || !table.hasUnbookedRuleEntry();
+    boolean releasesRules = isRetaining && (endsRetention || !ports.containsAll(retainedPorts));
+    isRetaining &= !endsRetention;
+    retainedPorts = ports;
+    if (releasesRules) {
+      table.enqueueUnclaimedHops();
+    }
+  }
+
+  /** Ends the polls, since the listing is no longer valid. */
+  void close() {
+    entriesByLimit = Map.of();
+  }
+
+  private void schedulePoll(long delayNanos) {
+    if (!isPollScheduled && !entriesByLimit.keySet().stream().allMatch(TrafficLimit::isConfirmed)) {
+      isPollScheduled = true;
+      table.getContext().scheduler().schedule(delayNanos, this::reportLimits);
+    }
+  }
+
+  private void reportLimits() {
+    isPollScheduled = false;
+    boolean awaitsCommands = false;
+    for (Map.Entry<TrafficLimit, TrafficLimitEntry> entry : entriesByLimit.entrySet()) {
+      TrafficLimit limit = entry.getKey();
+      if (!limit.isConfirmed() && entry.getValue().isEnforced()) {
+        table.runWhenRevalidated(() -> table.getContext().trafficLimitListener().accept(limit));
+      } else {
+        awaitsCommands |= !limit.isConfirmed() && !entry.getValue().awaitsRetry;
+      }
+    }
+    schedulePoll(awaitsCommands ? POLL_PERIOD_NANOS : REPORT_PERIOD_NANOS);
+  }
+}
