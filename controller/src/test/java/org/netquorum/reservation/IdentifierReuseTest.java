@@ -24,6 +24,7 @@ import org.netquorum.reservation.wire.SnapshotHeader;
 /** Restores and replaced switches issue no label twice. */
 class IdentifierReuseTest {
   private static final String LINK = "a b 1000 10";
+  private static final int BINDING_LABEL_COUNT = 1 << 19;
   private static final long RECOVERY_TIME_MICROS = 1_800_000_000_000_000L;
 
   private final ScriptedCluster cluster = new ScriptedCluster(LINK);
@@ -166,6 +167,33 @@ class IdentifierReuseTest {
     assertTrue(record.bindingLabel() < firstLabel + 10, () -> "label " + record.bindingLabel());
   }
 
+  /** SECURITY-6. The switch has restarted, so it shows no rule of the lost reservation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, (1 << 19) - 1000})
+  void lostLabelWithoutARuleDoesNotReturnAfterACycle(int backupCursor) throws IOException {
+    restoreBackup(captureBackupWithCursor(backupCursor), 1);
+    reportLostLabels();
+    cluster.reloadSnapshots();
+    // The cursor arrives at the first lost label again.
+    loadSnapshot(captureBackupWithCursor(BINDING_LABEL_COUNT + backupCursor));
+    assertEquals(
+        BINDING_LABEL_COUNT + (backupCursor + 65_536) % BINDING_LABEL_COUNT, reserveLabel());
+  }
+
+  /** SECURITY-6. The labels after the newest listed one were acknowledged, but not installed. */
+  @Test
+  void labelsAfterTheNewestListedOneAreSkipped() throws IOException {
+    ByteString backup = captureBackupWithCursor(0);
+    restoreBackup(backup, 1);
+    reportLostLabels();
+    int uninstalledLabel = reserveLabel();
+
+    restoreBackup(backup, 1);
+    reportLostLabels(2 * BINDING_LABEL_COUNT - 5, uninstalledLabel - 1);
+    cluster.reloadSnapshots();
+    assertEquals(uninstalledLabel + 65_536, reserveLabel());
+  }
+
   @Test
   void switchAndLinkThatTheBackupLacksSkipLabelsToo() throws IOException {
     assertReserveGetsNewLabels();
@@ -213,6 +241,23 @@ class IdentifierReuseTest {
     ReservationRecord record =
         cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record();
     assertTrue(labels.contains(record.bindingLabel()));
+  }
+
+  private ByteString captureBackupWithCursor(int cursor) throws IOException {
+    ByteString.Output snapshot = ByteString.newOutput();
+    cluster.getState().captureSnapshot().writeTo(snapshot);
+    InputStream input = snapshot.toByteString().newInput();
+    ByteString.Output changed = ByteString.newOutput();
+    SnapshotHeader.parseDelimitedFrom(input).toBuilder()
+        .setBindingLabelCursors(cluster.getState().getInventory().findSwitch("a"), cursor)
+        .build()
+        .writeDelimitedTo(changed);
+    input.transferTo(changed);
+    return changed.toByteString();
+  }
+
+  private int reserveLabel() {
+    return cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record().bindingLabel();
   }
 
   private void acceptDisks() {

@@ -27,12 +27,15 @@ import org.netquorum.reservation.wire.SnapshotHeader;
 final class ExcludedLabels {
   private final Int2ObjectRBTreeMap<int[]> sortedLabelsBySwitch = new Int2ObjectRBTreeMap<>();
 
+  final LostLabelRanges ranges = new LostLabelRanges();
+
   /** Null if the log never lost entries. */
   private volatile @Nullable BitSet listedSwitches;
 
   void copyFrom(ExcludedLabels original) {
     sortedLabelsBySwitch.putAll(original.sortedLabelsBySwitch);
     listedSwitches = original.listedSwitches;
+    ranges.copyFrom(original.ranges);
   }
 
   /** Applies also to the switches that are added later, since the log may have lost their entry. */
@@ -86,10 +89,11 @@ final class ExcludedLabels {
   }
 
   boolean isEmpty() {
-    return sortedLabelsBySwitch.isEmpty();
+    return sortedLabelsBySwitch.isEmpty() && ranges.isEmpty();
   }
 
   void writeHeader(SnapshotHeader.Builder header) {
+    ranges.writeHeader(header);
     BitSet listed = listedSwitches;
     if (listed != null) {
       header.setListedSwitches(ByteString.copyFrom(listed.toByteArray()));
@@ -100,6 +104,7 @@ final class ExcludedLabels {
   }
 
   void readHeader(SnapshotHeader header) {
+    ranges.readHeader(header);
     header.getLostLabelsList().forEach(this::addLabels);
     if (header.hasListedSwitches()) {
       listedSwitches = BitSet.valueOf(header.getListedSwitches().toByteArray());

@@ -20,7 +20,7 @@ final class LabelAllocator {
   static final int NO_LABEL = -1;
 
   /** An eighth of a cycle. Skipping more would bring the lost labels back sooner. */
-  private static final int MIN_SKIPPED_COUNT = 1 << 16;
+  static final int MIN_SKIPPED_COUNT = 1 << 16;
 
   private final int firstLabel;
   private final int labelCount;

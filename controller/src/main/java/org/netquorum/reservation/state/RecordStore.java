@@ -29,7 +29,7 @@ final class RecordStore {
   static final int NO_SLOT = -1;
 
   private static final int FIRST_LINK_LABEL = 16;
-  private static final int FIRST_BINDING_LABEL = 1 << 19;
+  static final int FIRST_BINDING_LABEL = 1 << 19;
   static final int LINK_LABEL_COUNT = FIRST_BINDING_LABEL - FIRST_LINK_LABEL;
   static final int BINDING_LABEL_COUNT = FIRST_BINDING_LABEL;
 
@@ -187,6 +187,9 @@ final class RecordStore {
 
   void addLostLabels(LostLabels labels) {
     lostLabels.addLabels(labels);
+    if (labels.getLabelsCount() > 0) {
+      lostLabels.ranges.setNewestLabel(labels.getSwitchIndex(), labels.getLabelsList().getLast());
+    }
     endBlockedCycle(labels.getSwitchIndex());
   }
 
@@ -194,19 +197,30 @@ final class RecordStore {
    * A first cycle ends with the allocation of its last label, which cannot happen if it is lost.
    */
   private void endBlockedCycle(int switchIndex) {
-    if (isLostLabel(switchIndex, FIRST_BINDING_LABEL + BINDING_LABEL_COUNT - 1)) {
+    int lastLabel = FIRST_BINDING_LABEL + BINDING_LABEL_COUNT - 1;
+    if (isLostLabel(switchIndex, lastLabel) || isInLostRange(switchIndex, lastLabel)) {
       bindingLabels.endFirstCycle(switchIndex);
     }
   }
 
   /** Returns whether {@code label} is lost at this switch, or at one that had its id. */
   boolean isLostLabel(int switchIndex, int label) {
+    return matchesSameId(switchIndex, each -> lostLabels.containsLabel(each, label));
+  }
+
+  /** Likewise for the {@link LostLabelRanges}. */
+  boolean isInLostRange(int switchIndex, int label) {
+    return !lostLabels.ranges.isEmpty()
+        && matchesSameId(switchIndex, each -> lostLabels.ranges.containsLabel(each, label));
+  }
+
+  private boolean matchesSameId(int switchIndex, IntPredicate test) {
     for (int replaced : bookings.getInventory().findReplacedSwitches(switchIndex)) {
-      if (lostLabels.containsLabel(replaced, label)) {
+      if (test.test(replaced)) {
         return true;
       }
     }
-    return lostLabels.containsLabel(switchIndex, label);
+    return test.test(switchIndex);
   }
 
   static boolean isBindingLabel(int label) {

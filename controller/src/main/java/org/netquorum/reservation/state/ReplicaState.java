@@ -258,6 +258,11 @@ public final class ReplicaState {
         InventoryChanges.applyChange(
             getInventory(), InventoryChange.getDefaultInstance(), floor, logIndex);
     store.setBookings(new LinkBookings(inventory, getBookings()));
+    // A restored cluster has version 5, although its state may not have been raised to it yet.
+    boolean hasSecondVersion = clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0;
+    if (hasSecondVersion) {
+      store.lostLabels.ranges.addBreak(store.bindingLabels);
+    }
     store.skipLostLabels(timeMicros);
     // Lost entries may have opened a closed gate, or closed an opening one.
     gates =
@@ -266,8 +271,7 @@ public final class ReplicaState {
             gates.listGates().stream()
                 .map(gate -> new Gate(gate.link(), Gate.State.CLOSING, floor))
                 .toList());
-    // A restored cluster has version 5, although its state may not have been raised to it yet.
-    if (clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0) {
+    if (hasSecondVersion) {
       recoverySequence = floor;
       recoverySwitchCount = inventory.getSwitchCount();
       lostTrafficPolicy = LostTrafficPolicy.AFTER_BREAK;
@@ -456,10 +460,16 @@ public final class ReplicaState {
 
   /** Skips {@code takenLabel}, which the same decision takes at that switch. */
   public int findFreeBindingLabel(int switchIndex, int takenLabel) {
-    return store.bindingLabels.findFreeLabel(
-        switchIndex,
+    IntPredicate isExcluded =
         label ->
-            label == takenLabel || label == SNAP_LABEL || store.isLostLabel(switchIndex, label));
+            label == takenLabel || label == SNAP_LABEL || store.isLostLabel(switchIndex, label);
+    int freeLabel =
+        store.bindingLabels.findFreeLabel(
+            switchIndex,
+            label -> store.isInLostRange(switchIndex, label) || isExcluded.test(label));
+    return freeLabel == LabelAllocator.NO_LABEL
+        ? store.bindingLabels.findFreeLabel(switchIndex, isExcluded)
+        : freeLabel;
   }
 
   /** Returns the binding label that release 0.1.0 issued, which ignored replaced switches. */

@@ -1,5 +1,6 @@
 package org.netquorum.southbound.rules;
 
+import java.util.Comparator;
 import org.netquorum.southbound.openflow.TransitRules;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -49,11 +50,12 @@ public final class TableContents {
     meters.addAll(part.meters());
   }
 
-  /** Returns the binding labels that have a listed rule, but no record in {@code table}. */
+  /** Returns the binding labels that have a listed rule, but no record in {@code table}, the oldest first. */
   public int[] findUnclaimedLabels(RuleTable table) {
     Set<FlowMatch> claimed = new HashSet<>(table.listMatches());
     return rules.stream()
         .filter(rule -> Pipeline.isReservationKey(rule.getKey()))
+        .sorted(Comparator.comparingLong(FlowRule::createdRevision))
         .map(rule -> Pipeline.getReservationMatch(rule.getKey()))
         .filter(match -> match.isMpls() && match.inPort() == 0 && !claimed.contains(match))
         .mapToInt(FlowMatch::label)
