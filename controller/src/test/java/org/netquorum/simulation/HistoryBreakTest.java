@@ -1,5 +1,8 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.ListDrainsRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.Topology;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -261,6 +264,39 @@ class HistoryBreakTest extends ThreeRouteFixture {
     assertEquals(Map.of("moved", "axb"), readPaths());
     assertEquals(List.of(), getSwitch("y").getTables().listRules());
     assertTrue(isDelivered(moved));
+  }
+
+  /** WRONG-870. */
+  @Test
+  void drainCountsTheReservationsThatMayHaveMovedOntoItsElement() throws IOException {
+    loseMove();
+    returnToSavedState(BreakKind.RESTORE);
+    var request = DrainElementRequest.newBuilder().setSwitch("y").setPort(2);
+    call(InventoryServiceGrpc.getStartDrainMethod(), request.build());
+    call(InventoryServiceGrpc.getStartDrainMethod(), request.setSwitch("z").build());
+    assertEquals(List.of(List.of("moved"), List.of()), readRemainingIds());
+
+    getSwitch("a").setControllers(MEMBER_IDS);
+    deployment.getEvents().runFor(10_000);
+    assertEquals(List.of(List.of(), List.of()), readRemainingIds());
+  }
+
+  private List<List<String>> readRemainingIds() {
+    return call(InventoryServiceGrpc.getListDrainsMethod(), ListDrainsRequest.getDefaultInstance())
+        .getDrainsList()
+        .stream()
+        .map(drain -> List.copyOf(drain.getRemainingIdsList()))
+        .toList();
+  }
+
+  @Test
+  void requestThatNeedsAllBandwidthCutsAMovedPath() throws IOException {
+    Reservation moved = loseMove();
+    returnToSavedState(BreakKind.RESTORE);
+    reserve(createRequest("small", 50, 2000).toBuilder().setSource("y").build());
+    assertTrue(isDelivered(moved));
+    reserve(createRequest("rest", 50, 2000).toBuilder().setSource("y").build());
+    expectFailure("OUTAGE-751", "is cut", () -> assertTrue(isDelivered(moved), "the path is cut"));
   }
 
   @Test

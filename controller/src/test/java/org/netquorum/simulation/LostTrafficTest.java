@@ -100,7 +100,11 @@ class LostTrafficTest extends ThreeRouteFixture {
             }
           }
         });
-    reserve(createRequest("added", "xb", 900, 1000));
+    ReserveRequest request = createRequest("added", "xb", 900, 1000);
+    call(ReservationServiceGrpc.getReserveMethod(), request.toBuilder().setDryRun(true).build());
+    deployment.getEvents().runFor(1_000);
+    assertNull(findLimitRule());
+    reserve(request);
     assertTrue(Collections.max(ratesBesideRequest) <= 100, ratesBesideRequest::toString);
     assertTrue(getGrownMbps() > 80);
 
@@ -120,11 +124,16 @@ class LostTrafficTest extends ThreeRouteFixture {
     call(ReservationServiceGrpc.getResizeMethod(), createResize("small", 988));
     assertEquals(12, getGrownMbps());
 
-    deployment.getHosts().forEach(ControllerHost::cutPower);
-    getSwitch("x").getTables().clear();
-    deployment.getHosts().forEach(ControllerHost::startProcess);
-    deployment.getEvents().runFor(15_000);
-    assertEquals(12, getGrownMbps());
+    for (boolean clearsTables : List.of(false, true)) {
+      deployment.getHosts().forEach(ControllerHost::cutPower);
+      if (clearsTables) {
+        getSwitch("x").getTables().clear();
+      }
+      deployment.getHosts().forEach(ControllerHost::startProcess);
+      deployment.getEvents().runFor(15_000);
+      assertEquals(12, getGrownMbps());
+      assertEquals(2, getSwitch("x").getTables().listMeters().size());
+    }
 
     call(
         ReservationServiceGrpc.getReleaseMethod(),
@@ -178,7 +187,9 @@ class LostTrafficTest extends ThreeRouteFixture {
     deployment.getEvents().runFor(1_000);
     long grownMbps = getGrownMbps();
     List<Reservation> before = listReservations();
-    assertReserveRefused(createRequest("above", "xb", 939, 1000));
+    ReserveRequest request = createRequest("above", "xb", 939, 1000);
+    assertReserveRefused(request.toBuilder().setDryRun(true).build());
+    assertReserveRefused(request);
     assertCallRefused(
         Reason.OVERLOADED,
         ERROR_TEXT,

@@ -1,5 +1,10 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ResizeRequest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.model.ExpectedFailures.expectFailure;
@@ -41,6 +46,33 @@ class ReturnBeforeFinalizationTest extends ThreeRouteFixture {
         "WRONG-652",
         "is issued again",
         () -> assertTrue(number > lostNumber, "event number " + number + " is issued again"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revisionThatALostWriteHasExpectedIsOutdated(boolean isDown) throws IOException {
+    startFirstVersionCluster();
+    reserve(createRequest("kept", 10, 2000));
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, isDown);
+    deployment.getEvents().runFor(5_000);
+    List<Runnable> imageRestorers = captureImages();
+    ResizeRequest resize = createConditionalResize();
+    call(ReservationServiceGrpc.getResizeMethod(), resize);
+
+    returnToImages(imageRestorers);
+    assertCallRefused(
+        Reason.REVISION_MISMATCH, "revision", ReservationServiceGrpc.getResizeMethod(), resize);
+    assertEquals(10, listReservations().getFirst().getBandwidthMbps());
+    call(ReservationServiceGrpc.getResizeMethod(), createConditionalResize());
+    assertEquals(5, listReservations().getFirst().getBandwidthMbps());
+  }
+
+  private ResizeRequest createConditionalResize() {
+    return ResizeRequest.newBuilder()
+        .setId("kept")
+        .setBandwidthMbps(5)
+        .setExpectedRevision(listReservations().getFirst().getRevision())
+        .build();
   }
 
   @Test

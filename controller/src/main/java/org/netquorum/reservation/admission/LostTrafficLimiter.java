@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import java.util.HashSet;
+import java.util.Set;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -29,6 +31,9 @@ import org.netquorum.model.VersionRange;
 final class LostTrafficLimiter {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** The period per pair of an entry link and a reached link, which keeps the polls cheap. */
+  private static final long PERIOD_NANOS_PER_PAIR = 2_000;
+
   /** Outlasts the deferral of a request, so that its retry finds the limit in place. */
   private static final long DEMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -52,6 +57,11 @@ final class LostTrafficLimiter {
   private Int2ObjectMap<List<EntryLink>> entriesByLink = new Int2ObjectOpenHashMap<>();
 
   private List<EntryLink> indexedEntries = List.of();
+  private int pairCount;
+
+  /** The entry links whose target has a free meter for each of them. */
+  private final Set<EntryLink> limitableEntries = new HashSet<>();
+
   private long retentionDeadlineNanos;
 
   LostTrafficLimiter(
@@ -71,7 +81,7 @@ final class LostTrafficLimiter {
   void start() {
     if (state.getRecoverySequence() != 0) {
       scheduler.schedule(
-          POLL_PERIOD_NANOS,
+          Math.max(POLL_PERIOD_NANOS, PERIOD_NANOS_PER_PAIR * pairCount),
           () -> {
             if (!log.isClosed()) {
               updatePolicy();
@@ -81,28 +91,44 @@ final class LostTrafficLimiter {
     }
   }
 
+  /** Returns whether lower limits would let {@code path} fit on the forward {@code links}. */
+  boolean fitsAfterLimits(int[] links, PathRequirement path) {
+    return !indexedEntries.isEmpty()
+        && computeAddedMbps(links, path).entrySet().stream()
+            .allMatch(added ->
+                added.getValue()
+                    <= computeSpareMbps(added.getKey(), entriesByLink.get((int) added.getKey())));
+  }
+
   /** Lowers the limits at the next poll, if {@code path} then fits on the forward {@code links}. */
   void addDemand(int[] links, PathRequirement path) {
+    if (fitsAfterLimits(links, path)) {
+      computeAddedMbps(links, path)
+          .forEach((link, addedMbps) ->
+              demandsByLink.merge(
+                  (int) link,
+                  new LinkDemand(
+                      state.getBookings().getBookedMbps(link) + addedMbps,
+                      scheduler.getNanos() + DEMAND_TIMEOUT_NANOS),
+                  (earlier, added) -> earlier.bookedMbps() > added.bookedMbps() ? earlier : added));
+    }
+  }
+
+  /** Returns the bandwidth that {@code path} adds to the reached links. */
+  private Map<Integer, Long> computeAddedMbps(int[] links, PathRequirement path) {
+    Map<Integer, Long> mbpsByLink = new HashMap<>();
     for (int link : links) {
-      addDemand(link, path.bandwidthMbps() - LostTraffic.getHeldMbps(link, path.heldPaths()));
+      mbpsByLink.put(link, path.bandwidthMbps() - LostTraffic.getHeldMbps(link, path.heldPaths()));
       if (path.isBidirectional()) {
-        addDemand(
+        mbpsByLink.put(
             link ^ 1,
             path.bandwidthMbps() - LostTraffic.getHeldMbps(link ^ 1, path.heldReversePaths()));
       }
     }
-  }
-
-  private void addDemand(int link, long addedMbps) {
-    List<EntryLink> entries = entriesByLink.get(link);
-    if (entries != null && addedMbps > 0 && computeSpareMbps(link, entries) >= addedMbps) {
-      demandsByLink.merge(
-          link,
-          new LinkDemand(
-              state.getBookings().getBookedMbps(link) + addedMbps,
-              scheduler.getNanos() + DEMAND_TIMEOUT_NANOS),
-          (earlier, added) -> earlier.bookedMbps() > added.bookedMbps() ? earlier : added);
-    }
+    mbpsByLink
+        .entrySet()
+        .removeIf(added -> added.getValue() <= 0 || !entriesByLink.containsKey((int) added.getKey()));
+    return mbpsByLink;
   }
 
   /** An outdated or repeated report gets no decision. */
@@ -145,6 +171,8 @@ final class LostTrafficLimiter {
   private Map<Integer, Long> selectChangedLimits(LostTrafficPolicy policy) {
     List<EntryLink> entries = tracker.listTracedLinks();
     indexEntries(entries);
+    limitableEntries.clear();
+    entries.stream().filter(this::canLimit).forEach(limitableEntries::add);
     Map<Integer, Long> changesByLink = new HashMap<>();
     policy.listLimits().forEach(limit -> changesByLink.put(limit.link(), TrafficLimit.NO_LIMIT));
     Map<EntryLink, Long> maxLimits = computeMaxLimits();
@@ -161,9 +189,11 @@ final class LostTrafficLimiter {
     if (!entries.equals(indexedEntries)) {
       indexedEntries = entries;
       entriesByLink = new Int2ObjectOpenHashMap<>();
+      pairCount = 0;
       for (EntryLink entry : entries) {
         for (int link : entry.collectReachedLinks()) {
           entriesByLink.computeIfAbsent(link, _ -> new ArrayList<>(1)).add(entry);
+          pairCount++;
         }
       }
     }
@@ -206,14 +236,14 @@ final class LostTrafficLimiter {
     for (EntryLink entry : entries) {
       spareMbps -=
           entry.computeExcessMbps(
-              link, canLimit(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
+              link, limitableEntries.contains(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
     }
     return spareMbps;
   }
 
   /** Keeps a limit that is in the upper half of its range, so that few bookings change it. */
   private long selectLimit(EntryLink entry, long currentMbps, long maxMbps) {
-    if (maxMbps >= entry.capacityMbps || !canLimit(entry)) {
+    if (maxMbps >= entry.capacityMbps || !limitableEntries.contains(entry)) {
       return TrafficLimit.NO_LIMIT;
     }
     long rangeMbps = maxMbps - entry.getMinLimitMbps();

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.model.PortGates;
+import org.netquorum.model.Gate;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -37,6 +39,7 @@ final class LostTrafficTracker {
   private long viewChangeCount = -1;
   private long inventoryRevision = -1;
   private int listedSwitchCount = -1;
+  private PortGates gates = PortGates.NONE;
 
   private IntList entryLinks = IntList.of();
   private long totalCapacityMbps;
@@ -99,7 +102,7 @@ final class LostTrafficTracker {
     return links;
   }
 
-  /** Returns whether an unlisted switch from before the break has a link with a carrier. */
+  /** Returns whether an unlisted switch from before the break can send on a link. */
   boolean hasUnlistedSource() {
     updateEntryLinks();
     return hasUnlistedSource;
@@ -133,7 +136,8 @@ final class LostTrafficTracker {
     Inventory inventory = state.getInventory();
     boolean hasNewState =
         inventoryRevision != inventory.getRevision() || listedSwitchCount != listedCount;
-    if (hasNewState || viewChangeCount != changeCount) {
+    if (hasNewState || viewChangeCount != changeCount || !gates.equals(state.getGates())) {
+      gates = state.getGates();
       inventoryRevision = inventory.getRevision();
       viewChangeCount = changeCount;
       listedSwitchCount = listedCount;
@@ -156,7 +160,9 @@ final class LostTrafficTracker {
         continue;
       }
       for (int link : inventory.getOutgoingLinks(source)) {
-        if (!switchStates.hasLostCarrier(inventory, link)) {
+        // A gate of this link opens only once its source is listed.
+        if (!switchStates.hasLostCarrier(inventory, link)
+            && gates.getGate(link).state() != Gate.State.CLOSED) {
           hasUnlistedSource = true;
           if (!state.awaitsLostLabels(inventory.getTarget(link))) {
             links.add(link);

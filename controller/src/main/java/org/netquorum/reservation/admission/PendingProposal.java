@@ -31,6 +31,9 @@ final class PendingProposal {
   /** The end of the wait of {@link RefusalDeferrals#tryDeferUntilTimeout}. */
   long deferralDeadlineNanos = Long.MAX_VALUE;
 
+  /** Whether this dry run counts on the limits that the same reserve would wait for. */
+  boolean assumesTrafficLimits;
+
   /** Null until this proposal may need a preemption. */
   Preemptor.@Nullable Progress preemption;
 

@@ -211,6 +211,15 @@ final class RequestRules {
             route -> decideRequest(pending, replaceSearch(request, route).build()),
             () -> decideRequest(pending, request))) {
       return true;
+    } else if (request.getDryRun()) {
+      if (!pending.assumesTrafficLimits
+          && request.getCandidatesCount() > 0
+          && request.getCandidatesList().stream()
+              .allMatch(route -> limiter.fitsAfterLimits(Routes.getAllLinks(route), path))) {
+        pending.assumesTrafficLimits = true;
+        decideRequest(pending, request);
+        return true;
+      }
     } else {
       request.getCandidatesList().forEach(route -> limiter.addDemand(Routes.getAllLinks(route), path));
     }
@@ -350,7 +359,7 @@ final class RequestRules {
 
   /**
    * Returns the outcome of a new attempt, and writes its change of {@code record} only if that is
-   * {@code APPLIED}.
+   * {@code APPLIED}. A mismatch may renew the revision.
    *
    * @param isSuperseded whether the attempt is older than the fence of its id
    */
@@ -372,6 +381,14 @@ final class RequestRules {
     }
     if (request.getExpectedRevision() != 0
         && !record.matchesRevision(request.getExpectedRevision())) {
+      return Outcome.REVISION_MISMATCH;
+    }
+    // A lost write may have expected that revision too. A break at version 4 leaves it valid.
+    if (request.getExpectedRevision() != 0
+        && state.isRevisionBeforeBreak(request.getExpectedRevision())) {
+      if (request.getExpectedRevision() == record.revision()) {
+        log.getWriter().addKeepConfirmations(record.slot());
+      }
       return Outcome.REVISION_MISMATCH;
     }
     return switch (request.getKind()) {
@@ -435,7 +452,7 @@ final class RequestRules {
     if (isSuperseded) {
       return Outcome.SUPERSEDED;
     }
-    return meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList())
+    return !pending.assumesTrafficLimits && meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList())
         ? Outcome.RELEASE_UNCONFIRMED
         : pathRules.createRecord(
             pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));

@@ -1,5 +1,9 @@
 package org.netquorum.reservation.inventory;
 
+import org.netquorum.model.LostTrafficPolicy;
+import org.netquorum.model.EncodedRecord;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,6 +34,9 @@ public final class DrainProgress {
   private final Drains drains;
   private final List<Remainder> remainders = new ArrayList<>();
 
+  /** Null until a drain needs {@link #findUnlistedSlots}. */
+  private @Nullable BitSet unlistedSlots;
+
   /** State thread. */
   public DrainProgress(ReservationStateMachine state) {
     bookings = state.getBookings();
@@ -37,7 +44,7 @@ public final class DrainProgress {
     drains = inventory.getDrains();
     List<Drains.Element> elements = drains.getElements();
     for (Drains.Element element : elements) {
-      int[] slots = listSlots(state.getIndex(), element);
+      int[] slots = listSlots(state, element);
       int sampleCount = Math.min(slots.length, Math.ceilDiv(MAX_SAMPLE_COUNT, elements.size()));
       List<ReservationRecord> sample = new ArrayList<>();
       for (long index = 0; index < sampleCount; index++) {
@@ -48,15 +55,24 @@ public final class DrainProgress {
     }
   }
 
-  private int[] listSlots(ReservationIndex index, Drains.Element element) {
+  private int[] listSlots(ReservationStateMachine state, Drains.Element element) {
+    ReservationIndex index = state.getIndex();
     BitSet slots = new BitSet();
+    boolean mayCarryLostPaths = false;
     // A removed link carries its paths until their sources have confirmed the change.
     for (int link : inventory.getAllOutgoingLinks(element.switchIndex())) {
       if (element.port() == Drains.WHOLE_SWITCH
           || element.port() == inventory.getSourcePort(link)) {
         index.forEachOnLink(link, slots::set);
         index.forEachOnLink(link ^ 1, slots::set);
+        mayCarryLostPaths |= mayCarryLostPaths(state, link) || mayCarryLostPaths(state, link ^ 1);
       }
+    }
+    if (mayCarryLostPaths) {
+      if (unlistedSlots == null) {
+        unlistedSlots = findUnlistedSlots(state);
+      }
+      slots.or(unlistedSlots);
     }
     if (element.port() == Drains.WHOLE_SWITCH) {
       index.forEachFromSwitch(
@@ -69,6 +85,35 @@ public final class DrainProgress {
           });
     }
     return slots.stream().toArray();
+  }
+
+  private boolean mayCarryLostPaths(ReservationStateMachine state, int link) {
+    LostTrafficPolicy policy = state.getLostTrafficPolicy();
+    return policy.retainsRules()
+        && !inventory.isLinkRemoved(link)
+        && (policy.isLinkRetained(link) || state.awaitsLostLabels(inventory.getSource(link)));
+  }
+
+  /** Returns the reservations whose ingress may still use a path of a lost history. */
+  private BitSet findUnlistedSlots(ReservationStateMachine state) {
+    BitSet slots = new BitSet();
+    IntConsumer addIfUnlisted =
+        slot -> {
+          EncodedRecord record = Objects.requireNonNull(state.viewRecord(slot));
+          if (state.awaitsLostLabels(record.getSource())
+              || (record.isBidirectional() && state.awaitsLostLabels(record.getDestination()))) {
+            slots.set(slot);
+          }
+        };
+    for (int source = 0; source < state.getState().getRecoverySwitchCount(); source++) {
+      if (state.awaitsLostLabels(source)) {
+        state.getIndex().forEachFromSwitch(source, addIfUnlisted);
+        for (int link : inventory.getOutgoingLinks(source)) {
+          state.getIndex().forEachOnLink(link, addIfUnlisted);
+        }
+      }
+    }
+    return slots;
   }
 
   /**

@@ -327,6 +327,14 @@ public final class ReplicaState {
     return !areNoticesClosed;
   }
 
+  /**
+   * Returns whether {@code revision} is older than the last break in the history. Version 4 does
+   * not store its sequence number, which exceeds the watch offset only by a log index.
+   */
+  public boolean isRevisionBeforeBreak(long revision) {
+    return revision < watchPositionOffset;
+  }
+
   long getWatchPositionOffset() {
     return watchPositionOffset;
   }

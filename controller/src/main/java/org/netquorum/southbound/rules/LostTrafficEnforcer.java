@@ -65,10 +65,10 @@ final class LostTrafficEnforcer {
         ports.add(port);
       }
       TrafficLimit limit = policy.getLimit(link ^ 1);
-      // The rule of a limit must not bypass a rule that drops the label stacks of its port.
-      if (limit.limitMbps() != TrafficLimit.NO_LIMIT && table.acceptsLabelStacks(port)) {
+      // A limit takes the entry of the port's gate, and must not bypass the peer guard.
+      if (limit.limitMbps() != TrafficLimit.NO_LIMIT && !table.getGates().isPortClosed(port)) {
         var entry = (TrafficLimitEntry) table.getFixedEntry(TransitRules.getLimitKey(port));
-        entry.setLimit(limit.limitMbps());
+        entry.setLimit(table.acceptsLabelStacks(port) ? limit.limitMbps() : 0);
         entries.put(limit, entry);
       }
     }
