@@ -1,7 +1,7 @@
 # Traffic of a lost history
 
 **Problem.** After a restore, `accept-disks` or a return to old directories, a switch that has not connected keeps the rules and meters of the lost history. The restored bookings do not show that traffic,
-so its bandwidth was promised again ([WRONG-750](bugs/WRONG-750-restore-overbooks-link.md)).
+so its bandwidth was promised again ([WRONG-750](bugs/WRONG-750-restore-overbooks-link.md)). And transit switches deleted the rules onto which its reservations had moved ([OUTAGE-751](bugs/OUTAGE-751-restore-cuts-moved-path.md)).
 
 ## No design is free
 
@@ -11,24 +11,60 @@ A cluster that never overbooks must therefore, in both, either limit the source'
 | Option | Verdict |
 |---|---|
 | Gate the links of each unlisted switch | Rejected. It cuts all their valid reservations at every restore |
-| Meter those links at the neighbor, at the restored booking | Not built. It needs a meter per link and a rule change. The excess would take its drops from the source's valid reservations, and could still shift between later links |
+| Gate them when a write needs the bandwidth | Rejected. By the bound, the first write behind the switch does |
 | Refuse all writes until every switch is listed | Rejected. One dead switch would stop them for good |
 | Withhold bandwidth only on the paths that the backup has from that switch | Rejected. It passes the tester's script, but a lost reservation can use any shared rule of the neighbor |
-| Withhold the capacity of its links, on each link that their packets can reach | Chosen |
+| Withhold the capacity of its links, on each link that their packets can reach | The first fix. One unconnected switch made most writes behind it `OVERLOADED` for good ([OUTAGE-871](bugs/OUTAGE-871-unconnected-switch-blocks-writes.md)) |
+| Watch the counters, and react to an excess | Rejected. The link is overbooked until then |
+| Always meter its links at the neighbor, at the restored booking | Rejected. A lost reservation of 500 Mbit/s would take 98% of the packets of a valid one of 10 beside it, on an otherwise empty network |
+| A meter per link and top label | Rejected. It takes unbooked entries per segment, and still misses the second segment |
+| Meter its links at the neighbor, as high as the bookings allow, and withhold the rest | Chosen |
 
 ## The bound
 
-An *entry link* leads from an unlisted switch to a listed one, and has its carrier. Its packets can follow only rules from before the break: any such rule of its target, and after that segment any such rule of the switch where it ends.
-`LostTrafficTracker` follows these, and adds the entry link's capacity to each link that it reaches. Beyond 64 entry links or 524,288 rules, it adds their sum to every booked link.
+An *entry link* leads from an unlisted switch to a listed one, and has its carrier and no closed gate. Its packets can follow only rules from before the break: any such rule of its target, and after that segment any such rule of the switch where it ends.
+`LostTrafficTracker` follows these. On each link that it reaches, the *excess* of an entry link is its capacity or confirmed limit, minus what the paths over it book there. Beyond 64 entry links or 524,288 rules, the sum of their capacities counts on every link with rules, and nothing is limited.
 A switch that was added after the break does not count, or each newly cabled switch would withhold bandwidth ever after a restore. That needs the number of switches at the break, in version 5 snapshots.
 
-The leader alone applies the bound. A reserve or resize that does not fit beside it gets another route, or waits 1 s, or gets `OVERLOADED`. It preempts nothing. Planned moves wait, and a restoration or a preemption victim prefers another route.
+A reserve or resize that does not fit beside the excess gets another route, or waits up to 1 s for lower limits, or gets `OVERLOADED`. Planned moves wait, and a restoration or a preemption victim prefers another route.
 
-**Cost.** While a cabled switch stays unconnected after a break, writes that need the links behind it can be refused; on links no larger than its own, all of them. Connecting, unplugging or removing the switch ends that. A cluster without a break pays one comparison per write.
+## Limits
+
+Every 100 ms, `LostTrafficLimiter` checks whether the bookings, the waiting requests and the excess fit on each reached link. If not, it divides the spare bandwidth among the entry links and logs their limits.
+Since it starts from the state, it covers every cause at once: the backup's own paths, standby paths, detours, restorations, victims and a returning carrier.
+
+- A limit is a second segment entry of priority 50001 with a meter, or a drop rule for 0. It takes the table entry that is booked for the link's gate, and a meter only if one is unbooked.
+- As with a gate, the bound falls only when the target's confirmation is logged, after its flow cache. The listing of the source removes the limit.
+- It is never below the booked traffic. The neighbor's meter counts the labels, which the source's does not, so that minimum is 1.2 times the booking for IPv4, and 1.5 times for Ethernet.
+- It takes 7/8 of its share, and stays while it is above half of it. Half was the first choice, but then a write of 5 Mbit/s would halve a lost 900. A release raises it again.
+- A waiting request is stored as the booking that the link will have. As an increment, it would count twice for 3 s after its admission.
+- A link that only unlisted sources book causes no limit, since the lost history did not overbook it. Neither does a dry run, nor a request that would not fit at the minimum.
+
+## Retained rules
+
+A listing logs the links on which the switch has unknown shared rules. The switch keeps those rules, and the trace assumes that any rule can follow them. A moved path thus lives on spare bandwidth, and a limit takes that back when a booking needs it.
+Service rules and ingress rules are never retained, so no port of the lost history gets packets. A switch whose table is three quarters full deletes its retained rules.
+The retention ends when no unlisted switch can send, and all records are confirmed or 10 s have passed.
+
+## Measurements
+
+On Open vSwitch, a source with a restored booking of 2 Mbit/s and a lost meter of 900 sent 20 Mbit/s toward a link of 1,000.
+
+| Step | Delivered, Mbit/s |
+|---|---|
+| A reserve of 996 on that link, `INSTALLED` in 0.63 s with a limit of 4 | 4.1 |
+| Its release | 20.0 |
+| The source connects | 2.2 |
+
+`RandomHistoryBreakTest` has 8 switches with links of 1,000 Mbit/s, of which up to two stay absent, and writes of up to 700. No link exceeded its capacity in 120 seeds, measured 1.5 s after the writes. Without the retained links in the trace, 4 of 20 seeds fail.
+In 25 seeds, 15 of the 360 writes that got neither `NOT_FOUND` nor `STALE_VIEW` were `OVERLOADED`.
+
+**Cost.** A write that needs a lower limit waits for two more commits and a meter. A cluster without a break pays one comparison per write, and one per installed rule.
 
 ## What remains
 
-- A broken path or a preemption victim without another route, a standby path, and the backup's own reservations are installed although lost traffic may share their links. The only alternative is to keep them down until the switch connects, which trades a possible overbooking for a certain outage.
-- A link that regains its carrier, and the moment between a switch's listing and its rule changes, are not covered. Neither is a switch that the backup lacks, once it is added.
-- [OUTAGE-751](bugs/OUTAGE-751-restore-cuts-moved-path.md) is the other side of the same choice. A path that moved after the backup uses links on which the backup books nothing for it, and may book everything for others.
-  If its rules stayed, no bound on new writes could protect those others, and the reach of lost traffic would be unknown.
+- Paths other than those of reserves and resizes do not wait for the limit, so their link can be overbooked until it is installed. The same holds between a switch's listing and its rule changes, and for a restarted neighbor.
+- Nothing limits per-hop paths, the links that leave an unlisted switch, more than 64 entry links, or a switch that the backup lacks, once it is added.
+- A meter drops packets of all reservations of its link. Valid ones lose packets if lost or moved traffic exceeds the limit, or if many of them burst at once at the minimum.
+- The excess at the minimum stays withheld. A preempting request on a reached link is refused, since its victims free only its own bandwidth.
+- A moved path is still cut if it has per-hop rules, or if it shares a rule of the backup whose last path leaves.

@@ -42,3 +42,24 @@ A sender that continues after a *release* meets the same reuse after a cycle. A 
 The bug is listed as a known issue again, since an assumption is no fix. [One function](../history-breaks.md) now skips the labels after every break, also after a return to old directories and at each start of a restored state.
 That leaves the cases above: the rule is gone, and either the switch issued over 65,536 labels in the lost history, or two recoveries from one state chose nearby distances, or a cycle has passed.
 A distance that grows with the time since the backup was considered. It separates two recoveries only while the switch issues fewer labels than the distance grows, and it wraps, so it is no more sound than the random one.
+
+## Fourth attempt (partly fixed)
+
+`LostLabelRanges` keeps two kinds of ranges of 65,536 binding labels out of all later cycles: those after a switch's cursor at each of the last three breaks, and those after the newest lost label that it lists, by cookie.
+A switch issues them only if it has no other label, so no reserve is refused.
+
+| Trigger, for a label without a rule | Result |
+|---|---|
+| A cycle has passed | Ended, within the ranges |
+| It was never installed, and the switch had issued over 65,536 since the backup | Ended, if it is within 65,536 of the newest label that the switch lists |
+| The same after an earlier restore of that backup | Ended likewise |
+| The switch has lost its rules, and had issued over 65,536 labels, or labels after an earlier restore of that backup | Open. The new cluster has no evidence of them |
+
+**Tests.** `IdentifierReuseTest.lostLabelWithoutARuleDoesNotReturnAfterACycle` and `labelsAfterTheNewestListedOneAreSkipped`.
+
+**Cost.** After one break a released label returns up to a quarter sooner, and after three twice as soon. Up to 9 bytes per switch in snapshots. Version 5.
+
+| Idea for the rest | Why it was not built |
+|---|---|
+| Send packets with unknown labels to the controller, and exclude those labels | It is the only evidence left, but misses a sender that pauses, and the first reserves come before it. Any host could exhaust the labels, and each switch would need a meter for good |
+| A distance that grows with the age of the backup, up to the same maximum | With a backup of one day, two restores ten minutes apart would differ by about 230 labels. That makes a collision certain where it is now unlikely |

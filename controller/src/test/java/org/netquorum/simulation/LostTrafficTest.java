@@ -189,7 +189,8 @@ class LostTrafficTest extends ThreeRouteFixture {
     List<Reservation> before = listReservations();
     ReserveRequest request = createRequest("above", "xb", 939, 1000);
     assertReserveRefused(request.toBuilder().setDryRun(true).build());
-    assertReserveRefused(request);
+    var refused = deployment.startCall(2, ReservationServiceGrpc.getReserveMethod(), request).awaitCompletion();
+    expectFailure("OUTAGE-871", ERROR_TEXT, () -> assertTrue(refused.isSuccessful(), refused::getErrorMessage));
     assertCallRefused(
         Reason.OVERLOADED,
         ERROR_TEXT,
