@@ -33,7 +33,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [rolling-upgrades](rolling-upgrades.md): a replicated cluster version names the formats that controllers may write.
 - [history-breaks](history-breaks.md): a restore, `accept-disks` and a return to old directories advance all identifiers in one function.
 - [lifecycle](lifecycle.md): which numbers a restored cluster may reuse, and how the membership changes.
-- [lost-traffic](lost-traffic.md): after a restore, admission withholds the bandwidth that an unconnected switch may still use.
+- [lost-traffic](lost-traffic.md): after a restore, the neighbors of an unconnected switch keep its paths, and meter it as far as the bookings need.
 
 ## Quorum policy
 
