@@ -24,6 +24,7 @@ A cluster that never overbooks must therefore, in both, either limit the source'
 
 An *entry link* leads from an unlisted switch to a listed one, and has its carrier and no closed gate. Its packets can follow only rules from before the break: any such rule of its target, and after that segment any such rule of the switch where it ends.
 `LostTrafficTracker` follows these. On each link that it reaches, the *excess* of an entry link is its capacity or confirmed limit, minus what the paths over it book there. Beyond 64 entry links or 524,288 rules, the sum of their capacities counts on every link with rules, and nothing is limited.
+An egress port with a declared capacity counts as a link if its service rule is that old.
 A switch that was added after the break does not count, or each newly cabled switch would withhold bandwidth ever after a restore. That needs the number of switches at the break, in version 5 snapshots.
 
 A reserve or resize that does not fit beside the excess gets another route, or waits up to 1 s for lower limits, or gets `OVERLOADED`. Planned moves wait, and a restoration or a preemption victim prefers another route.

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.Match;
 import org.netquorum.api.ReleaseRequest;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import org.netquorum.southbound.openflow.TransitRules;
@@ -113,6 +114,23 @@ class LostTrafficTest extends ThreeRouteFixture {
     assertNull(findLimitRule());
     assertEquals(1, getSwitch("x").getTables().listMeters().size());
     assertEquals(List.of(), losses);
+  }
+
+  /** WRONG-872. The request shares no link with the grown reservation. */
+  @Test
+  void egressPortIsPromisedAgainOnceTheNeighborLimitsTheSource() {
+    Topology.Builder topology = createTopology(2000);
+    topology.getNodesBuilder(1).addAccessPortsBuilder().setPort(50).setCapacityMbps(1000);
+    startCluster(topology);
+    Match match = Match.newBuilder().setInPort(51).setEgressPort(50).build();
+    grown = reserve(createRequest("toPort", 10, 2000).toBuilder().setMatch(match).build());
+    loseHistory(() -> call(ReservationServiceGrpc.getResizeMethod(), createResize("toPort", 900)));
+    assertEquals(900, getGrownMbps());
+
+    reserve(createRequest("added", "zb", 500, 3000).toBuilder().setMatch(match).build());
+    assertTrue(getGrownMbps() <= 500);
+    call(ReservationServiceGrpc.getResizeMethod(), createResize("added", 900));
+    assertTrue(isDelivered(grown) && getGrownMbps() <= 100);
   }
 
   @Test

@@ -16,7 +16,6 @@ import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficLimit;
 import org.netquorum.model.DecisionCause;
-import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.LostTrafficCodec;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
@@ -31,7 +30,7 @@ import org.netquorum.model.VersionRange;
 final class LostTrafficLimiter {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The period per pair of an entry link and a reached link, which keeps the polls cheap. */
+  /** The period per pair of an entry link and a resource that it reaches, which keeps the polls cheap. */
   private static final long PERIOD_NANOS_PER_PAIR = 2_000;
 
   /** Outlasts the deferral of a request, so that its retry finds the limit in place. */
@@ -43,18 +42,19 @@ final class LostTrafficLimiter {
   /** A new limit leaves one part in this many of the spare bandwidth to later requests. */
   private static final int SLACK_DIVISOR = 8;
 
-  /** The booking that a link will have with a deferred request. */
-  private record LinkDemand(long bookedMbps, long deadlineNanos) {}
+  /** The booking that a resource will have with a deferred request. */
+  private record ResourceDemand(long bookedMbps, long deadlineNanos) {}
 
   private final DecisionLog log;
   private final ReplicaState state;
   private final Scheduler scheduler;
   private final LostTrafficTracker tracker;
+  private final LostTrafficResources resources;
   private final SwitchStateTable switchStates;
-  private final Int2ObjectMap<LinkDemand> demandsByLink = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<ResourceDemand> demandsByResource = new Int2ObjectOpenHashMap<>();
 
-  /** By reached link, the entry links that reach it. */
-  private Int2ObjectMap<List<EntryLink>> entriesByLink = new Int2ObjectOpenHashMap<>();
+  /** By resource, the entry links that reach it. */
+  private Int2ObjectMap<List<EntryLink>> entriesByResource = new Int2ObjectOpenHashMap<>();
 
   private List<EntryLink> indexedEntries = List.of();
   private int pairCount;
@@ -72,6 +72,7 @@ final class LostTrafficLimiter {
     this.log = log;
     this.scheduler = scheduler;
     this.tracker = tracker;
+    resources = tracker.getResources();
     this.switchStates = switchStates;
     state = log.getState();
     retentionDeadlineNanos = scheduler.getNanos() + RETENTION_TIMEOUT_NANOS;
@@ -97,38 +98,27 @@ final class LostTrafficLimiter {
         && computeAddedMbps(links, path).entrySet().stream()
             .allMatch(added ->
                 added.getValue()
-                    <= computeSpareMbps(added.getKey(), entriesByLink.get((int) added.getKey())));
+                    <= computeSpareMbps(added.getKey(), entriesByResource.get((int) added.getKey())));
   }
 
   /** Lowers the limits at the next poll, if {@code path} then fits on the forward {@code links}. */
   void addDemand(int[] links, PathRequirement path) {
     if (fitsAfterLimits(links, path)) {
       computeAddedMbps(links, path)
-          .forEach((link, addedMbps) ->
-              demandsByLink.merge(
-                  (int) link,
-                  new LinkDemand(
-                      state.getBookings().getBookedMbps(link) + addedMbps,
+          .forEach((resource, addedMbps) ->
+              demandsByResource.merge(
+                  (int) resource,
+                  new ResourceDemand(
+                      resources.getBookedMbps(resource) + addedMbps,
                       scheduler.getNanos() + DEMAND_TIMEOUT_NANOS),
                   (earlier, added) -> earlier.bookedMbps() > added.bookedMbps() ? earlier : added));
     }
   }
 
-  /** Returns the bandwidth that {@code path} adds to the reached links. */
   private Map<Integer, Long> computeAddedMbps(int[] links, PathRequirement path) {
-    Map<Integer, Long> mbpsByLink = new HashMap<>();
-    for (int link : links) {
-      mbpsByLink.put(link, path.bandwidthMbps() - LostTraffic.getHeldMbps(link, path.heldPaths()));
-      if (path.isBidirectional()) {
-        mbpsByLink.put(
-            link ^ 1,
-            path.bandwidthMbps() - LostTraffic.getHeldMbps(link ^ 1, path.heldReversePaths()));
-      }
-    }
-    mbpsByLink
-        .entrySet()
-        .removeIf(added -> added.getValue() <= 0 || !entriesByLink.containsKey((int) added.getKey()));
-    return mbpsByLink;
+    Map<Integer, Long> addedMbps = resources.computeAddedMbps(links, path);
+    addedMbps.keySet().removeIf(resource -> !entriesByResource.containsKey((int) resource));
+    return addedMbps;
   }
 
   /** An outdated or repeated report gets no decision. */
@@ -148,7 +138,7 @@ final class LostTrafficLimiter {
       return;
     }
     long nowNanos = scheduler.getNanos();
-    demandsByLink.values().removeIf(demand -> nowNanos - demand.deadlineNanos() >= 0);
+    demandsByResource.values().removeIf(demand -> nowNanos - demand.deadlineNanos() >= 0);
     if (tracker.hasUnlistedSource()) {
       retentionDeadlineNanos = nowNanos + RETENTION_TIMEOUT_NANOS;
     }
@@ -188,41 +178,40 @@ final class LostTrafficLimiter {
   private void indexEntries(List<EntryLink> entries) {
     if (!entries.equals(indexedEntries)) {
       indexedEntries = entries;
-      entriesByLink = new Int2ObjectOpenHashMap<>();
+      entriesByResource = new Int2ObjectOpenHashMap<>();
       pairCount = 0;
       for (EntryLink entry : entries) {
-        for (int link : entry.collectReachedLinks()) {
-          entriesByLink.computeIfAbsent(link, _ -> new ArrayList<>(1)).add(entry);
+        for (int resource : entry.collectResources()) {
+          entriesByResource.computeIfAbsent(resource, _ -> new ArrayList<>(1)).add(entry);
           pairCount++;
         }
       }
     }
   }
 
-  /** Divides the spare bandwidth of each link that may overflow equally among its entry links. */
+  /** Divides the spare bandwidth of each resource that may overflow equally among its entry links. */
   private Map<EntryLink, Long> computeMaxLimits() {
-    LinkBookings bookings = state.getBookings();
     Map<EntryLink, Long> maxLimits = new HashMap<>();
-    for (Int2ObjectMap.Entry<List<EntryLink>> reached : entriesByLink.int2ObjectEntrySet()) {
-      int link = reached.getIntKey();
+    for (Int2ObjectMap.Entry<List<EntryLink>> reached : entriesByResource.int2ObjectEntrySet()) {
+      int resource = reached.getIntKey();
       List<EntryLink> entries = reached.getValue();
-      long bookedMbps = bookings.getBookedMbps(link);
-      LinkDemand demand = demandsByLink.get(link);
+      long bookedMbps = resources.getBookedMbps(resource);
+      ResourceDemand demand = demandsByResource.get(resource);
       long addedMbps = demand == null ? 0 : Math.max(0, demand.bookedMbps() - bookedMbps);
       long unlistedMbps = 0;
       long excessMbps = 0;
       for (EntryLink entry : entries) {
-        unlistedMbps += entry.getUnlistedMbps(link);
-        excessMbps += entry.computeExcessMbps(link, TrafficLimit.NO_LIMIT);
+        unlistedMbps += entry.getUnlistedMbps(resource);
+        excessMbps += entry.computeExcessMbps(resource, TrafficLimit.NO_LIMIT);
       }
-      // The lost history has not overbooked a link that only its own sources use.
+      // The lost history has not overbooked a resource that only its own sources use.
       if (bookedMbps + addedMbps <= unlistedMbps
-          || excessMbps + addedMbps <= bookings.getFreeMbps(link)) {
+          || excessMbps + addedMbps <= resources.getFreeMbps(resource)) {
         continue;
       }
-      long shareMbps = Math.max(0, computeSpareMbps(link, entries) - addedMbps) / entries.size();
+      long shareMbps = Math.max(0, computeSpareMbps(resource, entries) - addedMbps) / entries.size();
       for (EntryLink entry : entries) {
-        if (entry.isLimitEffective(link)) {
+        if (entry.isLimitEffective(resource)) {
           maxLimits.merge(entry, entry.getMinLimitMbps() + shareMbps, Math::min);
         }
       }
@@ -230,13 +219,13 @@ final class LostTrafficLimiter {
     return maxLimits;
   }
 
-  /** Returns the bandwidth that is left on {@code link} if each entry link has its lowest limit. */
-  private long computeSpareMbps(int link, List<EntryLink> entries) {
-    long spareMbps = state.getBookings().getFreeMbps(link);
+  /** Returns the bandwidth that is left on {@code resource} if each entry link has its lowest limit. */
+  private long computeSpareMbps(int resource, List<EntryLink> entries) {
+    long spareMbps = resources.getFreeMbps(resource);
     for (EntryLink entry : entries) {
       spareMbps -=
           entry.computeExcessMbps(
-              link, limitableEntries.contains(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
+              resource, limitableEntries.contains(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
     }
     return spareMbps;
   }

@@ -1,5 +1,8 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.SharedRuleStore;
+import org.netquorum.model.DemandOptions.Payload;
 import org.netquorum.model.PortGates;
 import org.netquorum.model.Gate;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -34,6 +37,7 @@ final class LostTrafficTracker {
 
   private final ReplicaState state;
   private final SwitchStateTable switchStates;
+  private final LostTrafficResources resources;
 
   // The inputs from which entryLinks was computed.
   private long viewChangeCount = -1;
@@ -48,14 +52,36 @@ final class LostTrafficTracker {
   /** Empty if {@link #entryLinks} exceeds a limit of the trace. */
   private List<EntryLink> tracedLinks = List.of();
 
-  /** The policy from which {@link #excessMbpsByLink} was computed, or null if that is outdated. */
+  /** The policy from which {@link #excessMbpsByResource} was computed, or null if that is outdated. */
   private @Nullable LostTrafficPolicy boundPolicy;
 
-  private Int2LongMap excessMbpsByLink = new Int2LongOpenHashMap();
+  private Int2LongMap excessMbpsByResource = new Int2LongOpenHashMap();
 
   LostTrafficTracker(ReplicaState state, SwitchStateTable switchStates) {
     this.state = state;
     this.switchStates = switchStates;
+    resources = new LostTrafficResources(state);
+  }
+
+  LostTrafficResources getResources() {
+    return resources;
+  }
+
+  /** Returns whether {@code path} needs bandwidth on an egress port that lost traffic may use. */
+  boolean blocksEgressPort(LostTraffic traffic, PathRequirement path) {
+    for (var added : resources.computeAddedMbps(new int[0], path).entrySet()) {
+      int port = added.getKey();
+      long lostMbps =
+          tracedLinks.isEmpty()
+              ? (resources.getBookedMbps(port) > 0 ? totalCapacityMbps : 0)
+              : traffic.maxMbps().applyAsLong(port);
+      // A port that is full by its bookings has a refusal of its own.
+      long spareMbps = resources.getFreeMbps(port) - added.getValue();
+      if (spareMbps >= 0 && spareMbps < lostMbps) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns null if there is none. */
@@ -77,9 +103,9 @@ final class LostTrafficTracker {
     }
     if (!policy.equals(boundPolicy)) {
       boundPolicy = policy;
-      excessMbpsByLink = computeExcess(policy);
+      excessMbpsByResource = computeExcess(policy);
     }
-    Int2LongMap excess = excessMbpsByLink;
+    Int2LongMap excess = excessMbpsByResource;
     long freedMbps = computeFreedMbps();
     return new LostTraffic(
         bookings, link -> excess.containsKey(link) ? excess.get(link) + freedMbps : 0);
@@ -93,7 +119,7 @@ final class LostTrafficTracker {
             .map(entry ->
                 entry.bookedMbps == state.getBookings().getBookedMbps(entry.link)
                     ? entry
-                    : new EntryLink(state, entry.link, entry.segmentLinks))
+                    : new EntryLink(state, resources, entry.link, entry.segmentResources))
             .toList();
     if (!links.equals(tracedLinks)) {
       tracedLinks = links;
@@ -122,7 +148,7 @@ final class LostTrafficTracker {
     for (EntryLink entry : tracedLinks) {
       long boundMbps = policy.getLimit(entry.link).boundMbps();
       entry
-          .collectReachedLinks()
+          .collectResources()
           .forEach(
               link ->
                   mbpsByLink.mergeLong(link, entry.computeExcessMbps(link, boundMbps), Long::sum));
@@ -186,14 +212,14 @@ final class LostTrafficTracker {
       if (remainingRuleCount <= 0) {
         return List.of();
       }
-      traced.add(new EntryLink(state, entryLink, trace.links));
+      traced.add(new EntryLink(state, resources, entryLink, trace.reached));
     }
     return traced;
   }
 
-  /** Finds the links that the label stacks of one entry link can reach. */
+  /** Finds the resources that the label stacks of one entry link can reach. */
   private final class Trace {
-    final IntSet links = new IntOpenHashSet();
+    final IntSet reached = new IntOpenHashSet();
     int remainingRuleCount;
 
     /** Each holds a switch index and a label. */
@@ -212,6 +238,21 @@ final class LostTrafficTracker {
       for (int splitSwitch : segmentEnds.toIntArray()) {
         followAllRules(splitSwitch);
       }
+      segmentEnds.addAll(visitedSwitches);
+      segmentEnds.forEach(this::addEgressPorts);
+    }
+
+    private void addEgressPorts(int switchIndex) {
+      SharedRuleStore rules = state.getSharedRules();
+      for (int port : state.getInventory().getSwitchAttributes(switchIndex).accessCapacitiesMbps().keySet()) {
+        for (Payload payload : List.of(Payload.IPV4, Payload.ETHERNET)) {
+          int label = rules.findLabel(switchIndex, new LabelRule.Deliver(port, payload));
+          LabelRule rule = label < 0 ? null : rules.findRule(switchIndex, label);
+          if (rule != null && rule.revision() < state.getRecoverySequence()) {
+            resources.findEgressPort(switchIndex, port).ifPresent(reached::add);
+          }
+        }
+      }
     }
 
     /** The log has only the link of a retained rule, so any rule of its target can follow it. */
@@ -224,7 +265,7 @@ final class LostTrafficTracker {
           state.getSharedRules().forEachRule(switchIndex, this::followSegment);
           for (int link : inventory.getOutgoingLinks(switchIndex)) {
             if (state.getLostTrafficPolicy().isLinkRetained(link)) {
-              links.add(link);
+              reached.add(link);
               switches.add(inventory.getTarget(link));
             }
           }
@@ -241,7 +282,7 @@ final class LostTrafficTracker {
         if (rule.action() instanceof LabelRule.Pop) {
           segmentEnds.add(rule.switchIndex());
         } else if (rule.action() instanceof LabelRule.Swap(int outLink, int nextLabel)) {
-          links.add(outLink);
+          reached.add(outLink);
           rule =
               state.getSharedRules().findRule(state.getInventory().getTarget(outLink), nextLabel);
         }

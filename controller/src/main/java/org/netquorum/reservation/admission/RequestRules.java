@@ -191,7 +191,11 @@ final class RequestRules {
   /** Returns whether {@code routes} need bandwidth that {@link LostTraffic} may use. */
   private boolean meetsLostTraffic(Request request, @Nullable Resize resize, List<Route> routes) {
     LostTraffic traffic = lostTraffic.findLostTraffic();
-    return traffic != null && traffic.blocksAnyRoute(routes, createRequirement(request, resize));
+    if (traffic == null || routes.isEmpty()) {
+      return false;
+    }
+    PathRequirement path = createRequirement(request, resize);
+    return traffic.blocksAnyRoute(routes, path) || lostTraffic.blocksEgressPort(traffic, path);
   }
 
   /**
@@ -203,8 +207,10 @@ final class RequestRules {
     LostTraffic traffic = lostTraffic.findLostTraffic();
     PathRequirement path = createRequirement(request, resize);
     if (resize != null && resize.keepsPath(state.getBookings())) {
-      resize.record().listCurrentPaths().forEach(kept -> limiter.addDemand(kept.links(), path));
+      limiter.addDemand(
+          resize.record().listCurrentPaths().stream().flatMapToInt(kept -> Arrays.stream(kept.links())).toArray(), path);
     } else if (traffic != null
+        && (request.getCandidatesCount() == 0 || traffic.blocksAnyRoute(request.getCandidatesList(), path))
         && searches.<Route>trySearch(
             pending,
             search -> traffic.findRoute(search, path),
@@ -536,8 +542,9 @@ final class RequestRules {
   private boolean meetsLostTrafficOnKeptPaths(Resize resize) {
     LostTraffic traffic = lostTraffic.findLostTraffic();
     return traffic != null
-        && resize.record().listCurrentPaths().stream()
-            .anyMatch(path -> traffic.blocksAnyLink(path.links(), resize.getRequirement()));
+        && (lostTraffic.blocksEgressPort(traffic, resize.getRequirement())
+            || resize.record().listCurrentPaths().stream()
+            .anyMatch(path -> traffic.blocksAnyLink(path.links(), resize.getRequirement())));
   }
 
   private static long estimateOptionBytes(ReservationRecord record) {
