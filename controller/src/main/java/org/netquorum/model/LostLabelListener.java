@@ -1,10 +1,13 @@
 package org.netquorum.model;
 
-/** Receives what the switches report about the history that the log has lost, on the state thread. */
+/**
+ * Receives what the switches report about the history that the log has lost, on the state thread.
+ */
 public interface LostLabelListener {
   /**
-   * The switch has rules for the binding {@code labels}, which no record has, the oldest first. The owner repeats the
-   * call, and deletes no rule, while {@link ReservationTable#awaitsLostLabels} is true.
+   * The switch has rules for the binding {@code labels}, which no record has, the oldest first. The
+   * owner repeats the call, and deletes no rule, while {@link ReservationTable#awaitsLostLabels} is
+   * true.
    *
    * @param outLinks the links on which it has shared rules that no path uses
    */

@@ -109,11 +109,11 @@ public final class PathOverhead {
     return getAddedBytes(payload, true) + (payload == Payload.ETHERNET ? TAG_BYTES : 0);
   }
 
-  /** Returns the bandwidth that a link of {@code speedMbps} carries in frames of {@code frameBytes}. */
+  /**
+   * Returns the bandwidth that a link of {@code speedMbps} carries in frames of {@code frameBytes}.
+   */
   public static long computeCapacityMbps(long speedMbps, Payload payload, int frameBytes) {
-    int wireBytes =
-        frameBytes
-            + FRAMING_BYTES + getAddedFrameBytes(payload);
+    int wireBytes = frameBytes + FRAMING_BYTES + getAddedFrameBytes(payload);
     return speedMbps * RESERVED_PERCENT * frameBytes / (100L * wireBytes);
   }
 }

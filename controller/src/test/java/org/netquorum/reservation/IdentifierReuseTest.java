@@ -257,7 +257,11 @@ class IdentifierReuseTest {
   }
 
   private int reserveLabel() {
-    return cluster.await(cluster.reserve(1, "new", "a", "b", 1)).orElseThrow().record().bindingLabel();
+    return cluster
+        .await(cluster.reserve(1, "new", "a", "b", 1))
+        .orElseThrow()
+        .record()
+        .bindingLabel();
   }
 
   private void acceptDisks() {

@@ -1,9 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.api.ListDrainsRequest;
-import org.netquorum.api.InventoryServiceGrpc;
-import org.netquorum.api.DrainElementRequest;
-import org.netquorum.api.Topology;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -26,9 +22,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.AcceptDisksRequest;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.ClusterStatus;
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.Event;
 import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.GetStatusRequest;
+import org.netquorum.api.InventoryServiceGrpc;
+import org.netquorum.api.ListDrainsRequest;
 import org.netquorum.api.ListEventsRequest;
 import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
@@ -36,6 +35,7 @@ import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
 import org.netquorum.api.ResizeRequest;
+import org.netquorum.api.Topology;
 import org.netquorum.backup.Backup;
 import org.netquorum.backup.InitialState;
 import org.netquorum.model.MeterIds;
@@ -244,7 +244,10 @@ class HistoryBreakTest extends ThreeRouteFixture {
     reserve(createRequest("added", 900, 1000).toBuilder().setSource("x").build());
     assertEquals(
         List.of(89_000L, 900_000L),
-        getSwitch("x").getTables().listMeters().stream().map(meter -> meter.rateKbps()).sorted().toList());
+        getSwitch("x").getTables().listMeters().stream()
+            .map(meter -> meter.rateKbps())
+            .sorted()
+            .toList());
     assertTrue(isDelivered(grown));
   }
 

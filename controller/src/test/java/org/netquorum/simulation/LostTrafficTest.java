@@ -1,28 +1,28 @@
 package org.netquorum.simulation;
 
-import org.netquorum.api.Match;
-import org.netquorum.api.ReleaseRequest;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import org.netquorum.southbound.openflow.TransitRules;
-import org.netquorum.southbound.openflow.FlowRule;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.Link;
+import org.netquorum.api.Match;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
-import org.netquorum.api.Link;
 import org.netquorum.api.Topology;
+import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.TransitRules;
 
 /**
  * WRONG-750. In a lost history, a reservation from a over x to b has grown from 10 to 900 Mbit/s,
@@ -207,8 +207,14 @@ class LostTrafficTest extends ThreeRouteFixture {
     List<Reservation> before = listReservations();
     ReserveRequest request = createRequest("above", "xb", 939, 1000);
     assertReserveRefused(request.toBuilder().setDryRun(true).build());
-    var refused = deployment.startCall(2, ReservationServiceGrpc.getReserveMethod(), request).awaitCompletion();
-    expectFailure("OUTAGE-871", ERROR_TEXT, () -> assertTrue(refused.isSuccessful(), refused::getErrorMessage));
+    var refused =
+        deployment
+            .startCall(2, ReservationServiceGrpc.getReserveMethod(), request)
+            .awaitCompletion();
+    expectFailure(
+        "OUTAGE-871",
+        ERROR_TEXT,
+        () -> assertTrue(refused.isSuccessful(), refused::getErrorMessage));
     assertCallRefused(
         Reason.OVERLOADED,
         ERROR_TEXT,

@@ -75,7 +75,13 @@ class RandomHistoryBreakTest extends ThreeRouteFixture {
       assertTrue(dataPlane.isDelivered(reservation, dataPlane.tracePacket(reservation)));
     }
     assertTrue(
-        deployment.findLeader().orElseThrow().getAssembly().getReservations().getLostTrafficPolicy().isEmpty());
+        deployment
+            .findLeader()
+            .orElseThrow()
+            .getAssembly()
+            .getReservations()
+            .getLostTrafficPolicy()
+            .isEmpty());
     for (int direction = 0; direction < 2 * topology.getLinksCount(); direction++) {
       assertEquals(Long.MAX_VALUE, getLimitKbps(direction));
     }

@@ -1,10 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.api.ReservationServiceGrpc;
-import org.netquorum.api.Reason;
-import org.netquorum.api.ResizeRequest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.model.ExpectedFailures.expectFailure;
@@ -12,10 +7,15 @@ import static org.netquorum.model.ExpectedFailures.expectFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.ClusterServiceGrpc;
 import org.netquorum.api.EventServiceGrpc;
 import org.netquorum.api.FinalizeUpgradeRequest;
 import org.netquorum.api.ListEventsRequest;
+import org.netquorum.api.Reason;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.model.VersionRange;
 
 /** A cluster of version 5 returns to data directories of version 4. */

@@ -1,24 +1,24 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.model.LegRole;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.OptionalInt;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.netquorum.inventory.Inventory;
-import org.netquorum.model.EncodedRecord;
-import org.netquorum.model.PathOverhead;
 import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.LegRole;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.TrafficLimit;
 import org.netquorum.reservation.state.ReplicaState;
 
 /**
- * A link from an unlisted switch to a listed one, with the {@link LostTrafficResources} that its packets can reach and the
- * part of their bookings that covers those packets.
+ * A link from an unlisted switch to a listed one, with the {@link LostTrafficResources} that its
+ * packets can reach and the part of their bookings that covers those packets.
  */
 final class EntryLink {
   final int link;
@@ -33,7 +33,9 @@ final class EntryLink {
   /** Those of the per-hop paths of unlisted sources, which no {@link TrafficLimit} covers. */
   private final IntSet perHopResources = new IntOpenHashSet();
 
-  /** By resource, the bookings of the paths on which {@link #link} is the last entry link before it. */
+  /**
+   * By resource, the bookings of the paths on which {@link #link} is the last entry link before it.
+   */
   private final Int2LongMap coveredMbpsByResource = new Int2LongOpenHashMap();
 
   /** The part of {@link #coveredMbpsByResource} that starts at an unlisted switch. */
@@ -50,7 +52,8 @@ final class EntryLink {
     state
         .getIndex()
         .forEachOnLink(
-            link, slot -> addPaths(state, resources, Objects.requireNonNull(state.viewRecord(slot))));
+            link,
+            slot -> addPaths(state, resources, Objects.requireNonNull(state.viewRecord(slot))));
   }
 
   private void addPaths(ReplicaState state, LostTrafficResources resources, EncodedRecord record) {

@@ -16,7 +16,8 @@ import org.netquorum.reservation.wire.Route;
  * The traffic that switches may still send for a lost history, and that no booking shows. Any
  * thread may use it.
  *
- * @param maxMbps returns its upper bound on a directed link, or on another of the {@link LostTrafficResources} that was traced
+ * @param maxMbps returns its upper bound on a directed link, or on another of the {@link
+ *     LostTrafficResources} that was traced
  */
 record LostTraffic(LinkBookings bookings, IntToLongFunction maxMbps) {
   /** Returns whether {@code path} needs bandwidth on the forward {@code link} that it may use. */

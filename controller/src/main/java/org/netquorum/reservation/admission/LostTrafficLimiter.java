@@ -1,26 +1,26 @@
 package org.netquorum.reservation.admission;
 
-import java.util.HashSet;
-import java.util.Set;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DecisionCause;
 import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficLimit;
-import org.netquorum.model.DecisionCause;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.state.LostTrafficCodec;
 import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.runtime.Scheduler;
-import org.netquorum.model.VersionRange;
 
 /**
  * Decides the {@link LostTrafficPolicy}, for the duration of one leadership. An entry link gets a
@@ -30,7 +30,10 @@ import org.netquorum.model.VersionRange;
 final class LostTrafficLimiter {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The period per pair of an entry link and a resource that it reaches, which keeps the polls cheap. */
+  /**
+   * The period per pair of an entry link and a resource that it reaches, which keeps the polls
+   * cheap.
+   */
   private static final long PERIOD_NANOS_PER_PAIR = 2_000;
 
   /** Outlasts the deferral of a request, so that its retry finds the limit in place. */
@@ -98,7 +101,8 @@ final class LostTrafficLimiter {
         && computeAddedMbps(links, path).entrySet().stream()
             .allMatch(added ->
                 added.getValue()
-                    <= computeSpareMbps(added.getKey(), entriesByResource.get((int) added.getKey())));
+                    <= computeSpareMbps(
+                        added.getKey(), entriesByResource.get((int) added.getKey())));
   }
 
   /** Lowers the limits at the next poll, if {@code path} then fits on the forward {@code links}. */
@@ -189,7 +193,9 @@ final class LostTrafficLimiter {
     }
   }
 
-  /** Divides the spare bandwidth of each resource that may overflow equally among its entry links. */
+  /**
+   * Divides the spare bandwidth of each resource that may overflow equally among its entry links.
+   */
   private Map<EntryLink, Long> computeMaxLimits() {
     Map<EntryLink, Long> maxLimits = new HashMap<>();
     for (Int2ObjectMap.Entry<List<EntryLink>> reached : entriesByResource.int2ObjectEntrySet()) {
@@ -209,7 +215,8 @@ final class LostTrafficLimiter {
           || excessMbps + addedMbps <= resources.getFreeMbps(resource)) {
         continue;
       }
-      long shareMbps = Math.max(0, computeSpareMbps(resource, entries) - addedMbps) / entries.size();
+      long shareMbps =
+          Math.max(0, computeSpareMbps(resource, entries) - addedMbps) / entries.size();
       for (EntryLink entry : entries) {
         if (entry.isLimitEffective(resource)) {
           maxLimits.merge(entry, entry.getMinLimitMbps() + shareMbps, Math::min);
@@ -219,13 +226,16 @@ final class LostTrafficLimiter {
     return maxLimits;
   }
 
-  /** Returns the bandwidth that is left on {@code resource} if each entry link has its lowest limit. */
+  /**
+   * Returns the bandwidth that is left on {@code resource} if each entry link has its lowest limit.
+   */
   private long computeSpareMbps(int resource, List<EntryLink> entries) {
     long spareMbps = resources.getFreeMbps(resource);
     for (EntryLink entry : entries) {
       spareMbps -=
           entry.computeExcessMbps(
-              resource, limitableEntries.contains(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
+              resource,
+              limitableEntries.contains(entry) ? entry.getMinLimitMbps() : TrafficLimit.NO_LIMIT);
     }
     return spareMbps;
   }
@@ -253,6 +263,8 @@ final class LostTrafficLimiter {
             .getBookings()
             .getTables()
             .getFreeCount(target, TableKind.METERS, /* mayUseHeadroom= */ true)
-        >= indexedEntries.stream().filter(other -> inventory.getTarget(other.link) == target).count();
+        >= indexedEntries.stream()
+            .filter(other -> inventory.getTarget(other.link) == target)
+            .count();
   }
 }

@@ -1,10 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.reservation.state.PathRequirement;
-import org.netquorum.reservation.state.SharedRuleStore;
-import org.netquorum.model.DemandOptions.Payload;
-import org.netquorum.model.PortGates;
-import org.netquorum.model.Gate;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,11 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.DemandOptions.Payload;
+import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
 import org.netquorum.model.LostTrafficPolicy;
+import org.netquorum.model.PortGates;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
+import org.netquorum.reservation.state.PathRequirement;
 import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.state.SharedRuleStore;
 
 /**
  * Bounds the {@link LostTraffic} after a break in the history (journal/lost-traffic.md). A switch
@@ -52,7 +52,9 @@ final class LostTrafficTracker {
   /** Empty if {@link #entryLinks} exceeds a limit of the trace. */
   private List<EntryLink> tracedLinks = List.of();
 
-  /** The policy from which {@link #excessMbpsByResource} was computed, or null if that is outdated. */
+  /**
+   * The policy from which {@link #excessMbpsByResource} was computed, or null if that is outdated.
+   */
   private @Nullable LostTrafficPolicy boundPolicy;
 
   private Int2LongMap excessMbpsByResource = new Int2LongOpenHashMap();
@@ -149,9 +151,8 @@ final class LostTrafficTracker {
       long boundMbps = policy.getLimit(entry.link).boundMbps();
       entry
           .collectResources()
-          .forEach(
-              link ->
-                  mbpsByLink.mergeLong(link, entry.computeExcessMbps(link, boundMbps), Long::sum));
+          .forEach(link ->
+              mbpsByLink.mergeLong(link, entry.computeExcessMbps(link, boundMbps), Long::sum));
     }
     return mbpsByLink;
   }
@@ -244,7 +245,8 @@ final class LostTrafficTracker {
 
     private void addEgressPorts(int switchIndex) {
       SharedRuleStore rules = state.getSharedRules();
-      for (int port : state.getInventory().getSwitchAttributes(switchIndex).accessCapacitiesMbps().keySet()) {
+      for (int port :
+          state.getInventory().getSwitchAttributes(switchIndex).accessCapacitiesMbps().keySet()) {
         for (Payload payload : List.of(Payload.IPV4, Payload.ETHERNET)) {
           int label = rules.findLabel(switchIndex, new LabelRule.Deliver(port, payload));
           LabelRule rule = label < 0 ? null : rules.findRule(switchIndex, label);

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.reservation.state.LostTrafficCodec;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.netquorum.model.DecisionCause;
@@ -8,6 +7,7 @@ import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.LegRole;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.reservation.state.BlockPrefetcher;
+import org.netquorum.reservation.state.LostTrafficCodec;
 import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.ReservationKeys;
 import org.netquorum.reservation.wire.LearnedLimit;

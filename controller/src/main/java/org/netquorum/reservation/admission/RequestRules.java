@@ -208,9 +208,13 @@ final class RequestRules {
     PathRequirement path = createRequirement(request, resize);
     if (resize != null && resize.keepsPath(state.getBookings())) {
       limiter.addDemand(
-          resize.record().listCurrentPaths().stream().flatMapToInt(kept -> Arrays.stream(kept.links())).toArray(), path);
+          resize.record().listCurrentPaths().stream()
+              .flatMapToInt(kept -> Arrays.stream(kept.links()))
+              .toArray(),
+          path);
     } else if (traffic != null
-        && (request.getCandidatesCount() == 0 || traffic.blocksAnyRoute(request.getCandidatesList(), path))
+        && (request.getCandidatesCount() == 0
+            || traffic.blocksAnyRoute(request.getCandidatesList(), path))
         && searches.<Route>trySearch(
             pending,
             search -> traffic.findRoute(search, path),
@@ -227,7 +231,9 @@ final class RequestRules {
         return true;
       }
     } else {
-      request.getCandidatesList().forEach(route -> limiter.addDemand(Routes.getAllLinks(route), path));
+      request
+          .getCandidatesList()
+          .forEach(route -> limiter.addDemand(Routes.getAllLinks(route), path));
     }
     return refusalDeferrals.tryDeferUntilTimeout(pending, () -> restartRequest(pending, request));
   }
@@ -458,7 +464,8 @@ final class RequestRules {
     if (isSuperseded) {
       return Outcome.SUPERSEDED;
     }
-    return !pending.assumesTrafficLimits && meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList())
+    return !pending.assumesTrafficLimits
+            && meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList())
         ? Outcome.RELEASE_UNCONFIRMED
         : pathRules.createRecord(
             pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));
@@ -544,7 +551,7 @@ final class RequestRules {
     return traffic != null
         && (lostTraffic.blocksEgressPort(traffic, resize.getRequirement())
             || resize.record().listCurrentPaths().stream()
-            .anyMatch(path -> traffic.blocksAnyLink(path.links(), resize.getRequirement())));
+                .anyMatch(path -> traffic.blocksAnyLink(path.links(), resize.getRequirement())));
   }
 
   private static long estimateOptionBytes(ReservationRecord record) {

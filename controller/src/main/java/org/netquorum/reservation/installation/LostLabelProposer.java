@@ -1,12 +1,12 @@
 package org.netquorum.reservation.installation;
 
-import org.netquorum.reservation.state.LostTrafficCodec;
-import org.netquorum.model.TrafficLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import org.netquorum.model.LostLabelListener;
+import org.netquorum.model.TrafficLimit;
 import org.netquorum.reservation.ReservationLog;
+import org.netquorum.reservation.state.LostTrafficCodec;
 import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.Proposal;

@@ -13,15 +13,16 @@ import org.netquorum.runtime.WorkClass;
 /** Logs the limits that owners learn. It resends nothing, since an owner repeats its report. */
 public final class TableLimitProposer implements TableLimitListener {
   /** For a report that its owner repeats. */
-  static final ProposalTracker.Proposer NO_RETRY = new ProposalTracker.Proposer() {
-            @Override
-            public boolean isAwaited(long proposalId) {
-              return false;
-            }
+  static final ProposalTracker.Proposer NO_RETRY =
+      new ProposalTracker.Proposer() {
+        @Override
+        public boolean isAwaited(long proposalId) {
+          return false;
+        }
 
-            @Override
-            public void onLost() {}
-          };
+        @Override
+        public void onLost() {}
+      };
 
   private final ReservationLog log;
   private final ReservationStateMachine state;
@@ -35,10 +36,7 @@ public final class TableLimitProposer implements TableLimitListener {
   public void onTableLimitLearned(int switchIndex, TableKind kind, int limit) {
     LearnedLimit learned = TableBookings.encodeLimit(switchIndex, kind, limit);
     if (log.isReady() && state.getBookings().getTables().isChangedBy(learned)) {
-      log.propose(
-          WorkClass.CONFIRMATION,
-          Proposal.newBuilder().setLearnedLimit(learned),
-          NO_RETRY);
+      log.propose(WorkClass.CONFIRMATION, Proposal.newBuilder().setLearnedLimit(learned), NO_RETRY);
     }
   }
 }

@@ -1,20 +1,20 @@
 package org.netquorum.reservation.inventory;
 
-import org.netquorum.model.LostTrafficPolicy;
-import org.netquorum.model.EncodedRecord;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntConsumer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.api.Drain;
 import org.netquorum.api.ListDrainsResponse;
 import org.netquorum.inventory.Drains;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.reservation.wire.StoredLostTraffic;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -26,6 +25,7 @@ import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.StoredGates;
+import org.netquorum.reservation.wire.StoredLostTraffic;
 
 /**
  * A reusable cursor over the decisions of a block and their operations. The getters return the

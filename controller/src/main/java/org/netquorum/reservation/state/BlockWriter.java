@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.reservation.wire.StoredLostTraffic;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +13,7 @@ import org.netquorum.reservation.wire.InventoryChunk;
 import org.netquorum.reservation.wire.LearnedLimit;
 import org.netquorum.reservation.wire.LostLabels;
 import org.netquorum.reservation.wire.StoredGates;
+import org.netquorum.reservation.wire.StoredLostTraffic;
 
 /**
  * Encodes decisions in the {@link BlockFormat}, one block at a time in a reused buffer.

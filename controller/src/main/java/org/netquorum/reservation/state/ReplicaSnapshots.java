@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.model.LostTrafficPolicy;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.netquorum.consensus.StateMachine;
 import org.netquorum.inventory.Inventory;
+import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.RecordBuffer;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.VersionRange;

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.reservation.wire.LostLabels;
-import org.netquorum.model.LostTrafficPolicy;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -27,6 +25,7 @@ import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.Grant;
 import org.netquorum.model.IdentifierLowerBounds;
+import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.PortGates;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
@@ -36,6 +35,7 @@ import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.event.EventHistory;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.reservation.wire.InventoryChunk;
+import org.netquorum.reservation.wire.LostLabels;
 
 /**
  * The state of the reservation class: everything that its snapshot contains. Only decisions change
@@ -259,7 +259,8 @@ public final class ReplicaState {
             getInventory(), InventoryChange.getDefaultInstance(), floor, logIndex);
     store.setBookings(new LinkBookings(inventory, getBookings()));
     // A restored cluster has version 5, although its state may not have been raised to it yet.
-    boolean hasSecondVersion = clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0;
+    boolean hasSecondVersion =
+        clusterVersion >= VersionRange.SECOND_VERSION || recoverySequence != 0;
     if (hasSecondVersion) {
       store.lostLabels.ranges.addBreak(store.bindingLabels);
     }

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.model.LostTrafficPolicy;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,7 @@ import org.netquorum.model.Demand;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Gate;
 import org.netquorum.model.LabelRule;
+import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.PortGates;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.RecordCopy;

@@ -122,7 +122,9 @@ final class HopEntry extends RuleEntry {
 
   @Override
   Deletion getDeletion() {
-    return !isClaimed() && hasInstalledRule() && !isRetained() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;
+    return !isClaimed() && hasInstalledRule() && !isRetained()
+        ? Deletion.AFTER_GRACE_PERIOD
+        : Deletion.NONE;
   }
 
   private boolean isRetained() {

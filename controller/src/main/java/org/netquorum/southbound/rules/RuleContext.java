@@ -1,7 +1,5 @@
 package org.netquorum.southbound.rules;
 
-import org.netquorum.model.TrafficLimit;
-import org.netquorum.model.LostTrafficPolicy;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -12,11 +10,13 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.GateListener;
 import org.netquorum.model.InstallListener;
 import org.netquorum.model.IsolationState;
+import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.MeterBurst;
 import org.netquorum.model.MissingRuleListener;
 import org.netquorum.model.SwitchObserver;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TableLimitListener;
+import org.netquorum.model.TrafficLimit;
 import org.netquorum.runtime.Scheduler;
 import org.netquorum.runtime.TimeSlicedExecutor;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;

@@ -440,7 +440,9 @@ public final class RuleTable {
             new GateTracker(this, switchIndex),
             new PeerGuard(context, switchIndex),
             // Omitted rules are listed only after the deletion of the others.
-            new LostTrafficEnforcer(this, switchIndex,
+            new LostTrafficEnforcer(
+                this,
+                switchIndex,
                 context.lostTrafficPolicy().get().retainsRules() && actual.omittedRuleCount == 0));
     addListedMeters(actual);
     List<FlowRule> rules = sentinels.adoptSentinels(actual.rules);
@@ -765,7 +767,12 @@ public final class RuleTable {
   }
 
   FixedEntry getFixedEntry(FlowKey key) {
-    return fixedEntries.computeIfAbsent(key, _ -> TransitRules.isLimitKey(key) ? new TrafficLimitEntry(this, key) : new FixedEntry(this, key));
+    return fixedEntries.computeIfAbsent(
+        key,
+        _ ->
+            TransitRules.isLimitKey(key)
+                ? new TrafficLimitEntry(this, key)
+                : new FixedEntry(this, key));
   }
 
   boolean tryAddFixedEntry(FlowKey key, FixedEntry entry) {

@@ -1,8 +1,7 @@
 package org.netquorum.southbound.rules;
 
-import java.util.Comparator;
-import org.netquorum.southbound.openflow.TransitRules;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +11,7 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
+import org.netquorum.southbound.openflow.TransitRules;
 
 /** The rules and meters that a switch listed, collected from the parts of its replies. */
 public final class TableContents {
@@ -50,7 +50,10 @@ public final class TableContents {
     meters.addAll(part.meters());
   }
 
-  /** Returns the binding labels that have a listed rule, but no record in {@code table}, the oldest first. */
+  /**
+   * Returns the binding labels that have a listed rule, but no record in {@code table}, the oldest
+   * first.
+   */
   public int[] findUnclaimedLabels(RuleTable table) {
     Set<FlowMatch> claimed = new HashSet<>(table.listMatches());
     return rules.stream()
@@ -65,7 +68,8 @@ public final class TableContents {
   /** Returns the links on which a listed rule forwards a segment that {@code table} lacks. */
   public int[] findUnclaimedLinks(RuleTable table, Pipeline pipeline, int switchIndex) {
     return rules.stream()
-        .filter(rule -> table.isOrphanHop(pipeline, rule) && TransitRules.isSegmentRule(pipeline, rule))
+        .filter(
+            rule -> table.isOrphanHop(pipeline, rule) && TransitRules.isSegmentRule(pipeline, rule))
         .mapToInt(FlowRule::outPort)
         .distinct()
         .map(port -> table.getContext().inventory().get().findLink(switchIndex, port))

@@ -392,8 +392,11 @@ final class MasterSession {
         // The rules are the only evidence of these labels, so they stay until the log has them.
         context
             .lostLabelListener()
-            .onLostLabelsListed(owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()),
-                contents.findUnclaimedLinks(owned.getRules(), channel.getPipeline(), owned.getIndex()));
+            .onLostLabelsListed(
+                owned.getIndex(),
+                contents.findUnclaimedLabels(owned.getRules()),
+                contents.findUnclaimedLinks(
+                    owned.getRules(), channel.getPipeline(), owned.getIndex()));
         scheduleInState(READ_RETRY_NANOS, this::reconcileIfReady);
         return;
       }
