@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import org.netquorum.api.DrainRequest;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.grpc.MethodDescriptor;
@@ -22,6 +23,9 @@ import org.netquorum.server.api.SimulatedApiConnection;
 public final class ClientCall<Q extends Message, R extends Message> {
   /** The Java client's timeout of one attempt. */
   public static final long TIMEOUT_MILLIS = 6000;
+
+  /** Its timeout of a whole call. A controller's drain needs two decisions of up to 5 s each. */
+  private static final long DRAIN_TIMEOUT_MILLIS = 15_000;
 
   private final SimulatedDeployment deployment;
   private final ControllerHost host;
@@ -79,7 +83,7 @@ public final class ClientCall<Q extends Message, R extends Message> {
                 () -> !isComplete(),
                 bytes -> completeCall(method.parseResponse(bytes.newInput()), null, true),
                 failure -> completeCall(null, failure, true)));
-    deployment.getEvents().schedule(TIMEOUT_MILLIS * EventQueue.MILLISECOND, this::abandon);
+    deployment.getEvents().schedule(getTimeoutMillis() * EventQueue.MILLISECOND, this::abandon);
   }
 
   /** Stops waiting, while the network loses the cancellation. */
@@ -115,7 +119,7 @@ public final class ClientCall<Q extends Message, R extends Message> {
 
   /** Runs the simulation until the call is complete. */
   public ClientCall<Q, R> awaitCompletion() {
-    deployment.runUntil(TIMEOUT_MILLIS + 1, "the call is complete", this::isComplete);
+    deployment.runUntil(getTimeoutMillis() + 1, "the call is complete", this::isComplete);
     return this;
   }
 
@@ -127,6 +131,10 @@ public final class ClientCall<Q extends Message, R extends Message> {
       throw error;
     }
     return response;
+  }
+
+  public long getTimeoutMillis() {
+    return request instanceof DrainRequest ? DRAIN_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
   }
 
   public int getControllerId() {

@@ -1,5 +1,6 @@
 package org.netquorum.simulation.checker;
 
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.AddControllerRequest;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.api.RemoveLinkRequest;
@@ -19,7 +20,7 @@ public final class TimelyAnswers implements DeploymentObserver {
   public void onCallCompleted(ClientCall<?, ?> call) {
     boolean timedOut =
         call.getEndNanos() - call.getStartNanos()
-            >= ClientCall.TIMEOUT_MILLIS * EventQueue.MILLISECOND;
+            >= call.getTimeoutMillis() * EventQueue.MILLISECOND;
     InvariantViolation.check(
         !timedOut || isOperatorWrite(call) || !call.getProcess().hasRunSince(call.getStartNanos()),
         this,
@@ -33,7 +34,7 @@ public final class TimelyAnswers implements DeploymentObserver {
   private static boolean isOperatorWrite(ClientCall<?, ?> call) {
     return switch (call.getRequest()) {
       case Topology _,
-          RemoveLinkRequest _,
+          RemoveLinkRequest _, DrainElementRequest _,
           AddControllerRequest _,
           RemoveControllerRequest _,
           SetQuorumRequest _ ->

@@ -80,31 +80,27 @@ public final class TruthfulRefusals implements DeploymentObserver {
     IntPredicate isUp = direction -> networkHistory.isUsableSince(direction / 2, oldestNanos);
     // A retry gets the stored refusal, whose message cannot name a learned limit that has ended.
     ClientCall<?, ?> first = firstAttempts.get(List.of(request.getId(), request.getRequestId()));
-    IntPredicate hadLearnedLimit =
-        direction -> {
-          int switchIndex = dataPlane.getSourceSwitch(direction);
-          return call != first
+    IntPredicate hadLearnedLimit = switchIndex -> call != first
               && call.getErrorMessage().contains("but fits now")
               && dataPlane.getSwitch(switchIndex).hasRefusedAsFull()
               && learnedLimitNanos.getOrDefault(
                       topology.getNodes(switchIndex).getId(), Long.MIN_VALUE)
                   >= first.getStartNanos();
-        };
+    IntPredicate mayRefuse =
+        switchIndex -> hasLimit(switchIndex, request) || hadLearnedLimit.test(switchIndex) || call.getErrorMessage().contains("switch \"");
     // A search treats the links of a switch that refuses or delays rules as full.
     IntPredicate neverFills =
         direction ->
             dataPlane.getLink(direction / 2).getCapacityMbps() - request.getBandwidthMbps()
                     > Topologies.UNLIMITED_MBPS / 2
-                && !hasLimit(direction, request)
-                && !hasLimit(direction ^ 1, request)
-                && !hadLearnedLimit.test(direction)
-                && !hadLearnedLimit.test(direction ^ 1)
-                && !call.getErrorMessage().contains("switch \"");
+                && !mayRefuse.test(dataPlane.getSourceSwitch(direction)) && !mayRefuse.test(dataPlane.getSourceSwitch(direction ^ 1));
     boolean isTruthful =
         switch (call.getReason()) {
           case NO_PATH -> !hasPath(request, isUp);
           case NO_CAPACITY ->
-              hasPath(request, _ -> true) && !hasPath(request, isUp.and(neverFills));
+              request.getSource().equals(request.getDestination())
+                  ? mayRefuse.test(dataPlane.getSwitchIndex(request.getSource()))
+                  : hasPath(request, _ -> true) && !hasPath(request, isUp.and(neverFills));
           case INVALID_ARGUMENT -> false;
           default -> true;
         };
@@ -112,10 +108,9 @@ public final class TruthfulRefusals implements DeploymentObserver {
   }
 
   /**
-   * Returns whether the source of {@code direction} declares a limit that may refuse the request.
+   * Returns whether the switch declares a limit that may refuse the request.
    */
-  private boolean hasLimit(int direction, ReserveRequest request) {
-    Node node = topology.getNodes(dataPlane.getSourceSwitch(direction));
+  private boolean hasLimit(int switchIndex, ReserveRequest request) { Node node = topology.getNodes(switchIndex);
     return node.hasMaxRules()
         || (node.getId().equals(request.getSource())
             && (node.hasMaxMeters()
