@@ -15,4 +15,4 @@
 | Other place | Result |
 |---|---|
 | A `COMMITTED` path across a faulty switch | Had the bug; fixed. It waits 1.5 s first, so that a change of owner costs no victim |
-| A path on a flapping link whose outages last under 1.5 s | Not changed: it keeps its path instead of preempting |
+| A path on a flapping link whose outages last under 1.5 s | Had the bug; see [OUTAGE-891](OUTAGE-891-no-preemption-off-a-flapping-link.md) |

@@ -6,7 +6,7 @@
 
 **Cause.** A later standby path was designed to use only free bandwidth. An edit needed a standby path only if it changed the protection.
 
-**Fix.** A missing standby path preempts, from cluster version 5. It takes only stable links, and waits if its best route crosses a drain or a link with a late report, so neither maintenance nor a failover costs a victim. An edit that sets `STANDBY` gets a standby path or is refused. See [one planner](../preemption.md#one-planner-041).
+**Fix.** A missing standby path preempts, from cluster version 5. It takes only stable links, and waits if its best route crosses a [drain](OUTAGE-890-drain-keeps-a-high-priority-unprotected.md) or a link with a late report, so neither maintenance nor a failover costs a victim. An edit that sets `STANDBY` gets a standby path or is refused. See [one planner](../preemption.md#one-planner-041).
 
 **Tests.** In `PreemptionPlanningTest`: `standbyPathPreemptsAfterADrainButNotDuringIt`, `editThatAsksForProtectionFailsWithoutAStandbyPath`.
 

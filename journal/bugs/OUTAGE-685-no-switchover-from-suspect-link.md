@@ -10,4 +10,5 @@
 
 **Cost.** A false suspicion causes a switchover, which loses no packet.
 
-**Not examined.** The report's lead that a source which reconnects without a leader cannot switch over.
+**Other places.** A source that [reconnects without a majority](OUTAGE-894-no-switchover-after-reconnect.md) does not switch over.
+Traffic stays on a suspect standby path while the primary one is suspect too, since nothing tells which loses less. It returns when that recovers (`ingressesLeaveASuspectStandbyPathOnceTheSuspectPrimaryOneRecovers`).

@@ -63,7 +63,11 @@ public record LeaderPathSearch(PathPlanner planner, ReservationCounters counters
   }
 
   @Override
-  public int getVerifiedMtuBytes(int link) {
+  public boolean isDamped(int link) {
+    return planner.getLinkStates().isDamped(link);
+  }
+
+  @Override public int getVerifiedMtuBytes(int link) {
     return planner.getVerifiedMtuBytes(link);
   }
 

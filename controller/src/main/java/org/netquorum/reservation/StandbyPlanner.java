@@ -79,15 +79,24 @@ public final class StandbyPlanner {
           }
           return canAddPath;
         };
-    FoundPair pair = findPair(bookings, path, fits, fresh);
+    // The switches can recover during the searches, so the refusal depends on what those have met.
+    IntPredicate entersAvoidedSwitch = createAvoidanceTest(bookings, path.demand());
+    boolean[] metAvoided = {false};
+    IntPredicate isAvoided =
+        link -> {
+          boolean isEntered = entersAvoidedSwitch.test(link);
+          metAvoided[0] |= isEntered;
+          return isEntered;
+        };
+    FoundPair pair = findPair(bookings, path, fits, isAvoided, fresh);
     if (pair != null) {
       return pair;
     }
     Inventory inventory = bookings.getInventory();
     PathResult refusal;
-    if (!wasCurrent || (metUncertain[0] && findPair(bookings, path, fits, optimistic) != null)) {
+    if (!wasCurrent || (metUncertain[0] && findPair(bookings, path, fits, isAvoided, optimistic) != null)) {
       refusal = new PathResult.StaleView();
-    } else if (fullLinks.isEmpty() && avoidedSwitches.getSwitches(inventory).isEmpty()) {
+    } else if (fullLinks.isEmpty() && !metAvoided[0]) {
       refusal = new PathResult.NoPath();
     } else if (createSearch(inventory, path.demand(), _ -> true, fresh).findPair() != null) {
       refusal = new PathResult.NoCapacity(fullLinks.toIntArray());
@@ -104,14 +113,15 @@ public final class StandbyPlanner {
 
   /**
    * Returns the best pair across fresh links that {@code fits} accepts, or null. That of a
-   * restoration adds only stable links, but may cross a drain or a stale link, which admission then
-   * refuses.
+   * restoration adds only stable links. It may cross a stale link, or else an unavoidable drain,
+   * which admission then refuses.
    */
   @Nullable Route findFreshRoute(
       LinkBookings bookings, PathRequirement path, IntPredicate fits, boolean isRestoration) {
     DemandLinks links = getDemandLinks(bookings, path.demand());
+    IntPredicate isAvoided = createAvoidanceTest(bookings, path.demand());
     if (!isRestoration) {
-      return toRoute(findPair(bookings, path, fits, links.getRequestView()::getState));
+      return toRoute(findPair(bookings, path, fits, isAvoided, links.getRequestView()::getState));
     }
     IntSet currentLinks = new IntOpenHashSet();
     path.preferredPaths().forEach(current -> currentLinks.addAll(IntList.of(current.links())));
@@ -123,7 +133,13 @@ public final class StandbyPlanner {
                         || currentLinks.contains(link))
                 ? LinkState.UP
                 : LinkState.DOWN;
-    return runInBackground(() -> toRoute(findPair(bookings, path, fits, states)));
+    Route route = runInBackground(() -> toRoute(findPair(bookings, path, fits, isAvoided, states)));
+    if (route == null || !Routes.entersDrain(bookings.getInventory(), null, List.of(route))) {
+      return route;
+    }
+    IntFunction<LinkState> undrained = links.restrictDrains(states, IntSet.of());
+    return Objects.requireNonNullElse(
+        runInBackground(() -> toRoute(findPair(bookings, path, fits, isAvoided, undrained))), route);
   }
 
   private static @Nullable Route runInBackground(Supplier<@Nullable Route> search) {
@@ -143,9 +159,7 @@ public final class StandbyPlanner {
             && isUsable(
                 bookings.getInventory(),
                 record.demand(),
-                standby,
-                _ -> true,
-                getStableStates(bookings, record.demand()))
+                standby, createAvoidanceTest(bookings, record.demand()).negate(), getStableStates(bookings, record.demand()))
         ? Routes.createRoute(standby.links())
         : null;
   }
@@ -220,12 +234,10 @@ public final class StandbyPlanner {
     IntPredicate lacksEgressEntry =
         getDemandLinks(bookings, demand)
             .createEgressShortageTest(bookings, path, /* entryCount= */ 1);
-    PairSearch search =
-        createAvoidingSearch(
-            bookings.getInventory(),
-            demand,
-            link -> {
-              boolean fits = bookings.canAddPath(link, path) && !lacksEgressEntry.test(link);
+    IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
+    PairSearch search = createSearch( bookings.getInventory(), demand, link -> { 
+    if (isAvoided.test(link)) { return false; }
+    boolean fits = bookings.canAddPath(link, path) && !lacksEgressEntry.test(link);
               if (!fits) {
                 onFullLink.run();
               }
@@ -239,20 +251,16 @@ public final class StandbyPlanner {
     return runInBackground(() -> toRoute(search.findPair()));
   }
 
-  private PairSearch createAvoidingSearch(
-      Inventory inventory, Demand demand, IntPredicate fits, IntFunction<LinkState> states) {
-    IntPredicate isAvoided = avoidedSwitches.createLinkTest(inventory, demand.destination());
-    return createSearch(inventory, demand, isAvoided.negate().and(fits), states);
+  private IntPredicate createAvoidanceTest(LinkBookings bookings, Demand demand) {
+    return avoidedSwitches.createLinkTest(bookings.getInventory(), demand.destination());
   }
 
   private @Nullable FoundPair findPair(
       LinkBookings bookings,
       PathRequirement path,
-      IntPredicate fits,
-      IntFunction<LinkState> states) {
-    Inventory inventory = bookings.getInventory();
-    Demand demand = path.demand();
-    PairSearch search = createAvoidingSearch(inventory, demand, fits, states);
+      IntPredicate fits, IntPredicate isAvoided, IntFunction<LinkState> states) {
+    Inventory inventory = bookings.getInventory(); Demand demand = path.demand();
+    PairSearch search = createSearch(inventory, demand, isAvoided.negate().and(fits), states);
     for (PathVersion preferred : path.preferredPaths()) {
       // A path that stays needs no label or table entry.
       int[] partner =
@@ -260,7 +268,7 @@ public final class StandbyPlanner {
                   inventory,
                   demand,
                   preferred,
-                  link -> bookings.hasCapacity(link, path) || fits.test(link),
+                  link -> !isAvoided.test(link) && (bookings.hasCapacity(link, path) || fits.test(link)),
                   states)
               ? search.findPartner(preferred.links())
               : null;
@@ -277,13 +285,12 @@ public final class StandbyPlanner {
       PathVersion path,
       IntPredicate fits,
       IntFunction<LinkState> states) {
-    IntPredicate isAvoided = avoidedSwitches.createLinkTest(inventory, demand.destination());
+    
     return inventory.getPathDelayMicros(path.links()) <= demand.maxDelayMicros()
         && Arrays.stream(path.links())
             .allMatch(link -> {
               LinkState state = inventory.isLinkRemoved(link) ? LinkState.DOWN : states.apply(link);
               return (state == LinkState.UP || state == LinkState.DAMPED)
-                  && !isAvoided.test(link)
                   && fits.test(link);
             });
   }

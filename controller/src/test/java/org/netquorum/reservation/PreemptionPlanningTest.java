@@ -334,6 +334,54 @@ class PreemptionPlanningTest {
     assertArrayEquals(new int[] {4}, getRecord("gold").getCurrentPath().links());
   }
 
+  // OUTAGE-891
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pathOnAFlappingLinkPreemptsOnAStableOne(boolean hasFlappingDetour) {
+    startCluster("a b 100 10", "a b 100 20", "a b 100 30");
+    reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("temporary", "ab", 100, 7, 1000);
+    reservePath("bulk", "ab", 100, 4, 1000);
+    cluster.await(cluster.release("temporary"));
+    cluster.linkStates.flappingLinks.add(1);
+    cluster.setLinkState(1, hasFlappingDetour ? LinkState.DAMPED : LinkState.DOWN);
+    flapFirstLink();
+    assertArrayEquals(new int[] {4}, getRecord("gold").getCurrentPath().links());
+  }
+
+  @Test
+  void pathOnAFlappingLinkStaysIfThePreemptionFails() {
+    startCluster(TRIANGLE);
+    long revision = reservePath("gold", "ab", 100, 0, 1000);
+    reservePath("stuck", "cb", 100, 7, 1000);
+    cluster.setReachable("c", false);
+    flapFirstLink();
+    assertEquals(List.of(), listDownIds());
+    assertEquals(revision, getRecord("gold").revision());
+  }
+
+  @Test
+  void pathOnAFlappingLinkPreemptsNothingOnAnotherOne() {
+    startCluster("a b 100 10", "a b 100 20");
+    long revision = reservePath("gold", "ab", 100, 0, 1000);
+    long victimRevision = reservePath("bulk", "ab", 100, 7, 1000);
+    cluster.linkStates.flappingLinks.add(1);
+    cluster.setLinkState(1, LinkState.DAMPED);
+    flapFirstLink();
+    assertEquals(List.of(revision, victimRevision), listRevisions());
+  }
+
+  private void flapFirstLink() {
+    cluster.linkStates.flappingLinks.add(0);
+    for (int count = 0; count < 10; count++) {
+      cluster.setLinkState(0, LinkState.DOWN);
+      cluster.advanceMillis(400);
+      cluster.setLinkState(0, LinkState.DAMPED);
+      cluster.advanceMillis(400);
+    }
+  }
+
   // OUTAGE-675
 
   @Test
@@ -349,6 +397,20 @@ class PreemptionPlanningTest {
     assertEquals(List.of("bulk"), listDownIds());
     assertArrayEquals(new int[] {2, 4}, getRecord("gold").getStandbyPath().links());
     assertEquals(revision, getRecord("bystander").revision());
+  }
+
+  /** OUTAGE-890: both routes to c lead to the same victim. */
+  @Test
+  void standbyPathPreemptsDuringADrainWhoseEndWouldSpareNoVictim() {
+    startCluster("a b 100 10", "a c 100 20", "a c 100 30", "c b 100 20");
+    setDrained(2, true);
+    reserveProtected("gold", 50);
+    cluster.setLinkState(2, LinkState.DOWN);
+    cluster.advanceMillis(1000);
+    reservePath("bulk", "cb", 100, 7, 20);
+    cluster.setLinkState(2, LinkState.UP);
+    assertEquals(List.of("bulk"), listDownIds());
+    assertArrayEquals(new int[] {4, 6}, getRecord("gold").getStandbyPath().links());
   }
 
   @Test

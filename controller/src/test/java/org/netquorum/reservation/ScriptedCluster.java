@@ -285,8 +285,11 @@ final class ScriptedCluster {
     }
 
     @Override
-    public int getVerifiedMtuBytes(int link) {
-      return search.getVerifiedMtuBytes(link);
+  public boolean isDamped(int link) {
+    return search.isDamped(link);
+  }
+
+  @Override public int getVerifiedMtuBytes(int link) { return search.getVerifiedMtuBytes(link);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.netquorum.simulation;
 
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -94,7 +95,37 @@ class LocalSwitchoverTest extends ThreeRouteFixture {
   }
 
   @Test
-  void ingressesReturnAfterAnOutageThatTheLogHasMissed() {
+  void sourceThatReconnectsWithoutAMajoritySwitchesOverOnceThereIsOne() {
+    MEMBER_IDS.forEach(id -> deployment.getNetwork().isolateControllers(List.of(id)));
+    deployment.getEvents().runFor(3000);
+    getSwitch("a").closeConnections();
+    deployment.getEvents().runFor(10_000);
+    dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
+    dataPlane.setLinkCut(LAST_LINK_OF_X, true);
+    deployment.getEvents().runFor(10_000);
+    expectFailure("OUTAGE-894", "expected: <yy> but was: <xy>", () -> assertEquals("yy", listTransitSwitches()));
+
+    deployment.getNetwork().healPartitions();
+    assertTransitSwitchesAfter(3000, "yy");
+  }
+
+  @Test
+  void ingressesLeaveASuspectStandbyPathOnceTheSuspectPrimaryOneRecovers() {
+    deployment.getHosts().forEach(host -> host.getThread(ControllerThread.STATE).pause());
+    setDropping(FIRST_LINK_OF_X, true);
+    setDropping(FIRST_LINK_OF_Y, true);
+    assertEquals("yy", listTransitSwitches());
+    setDropping(FIRST_LINK_OF_X, false);
+    assertEquals("xx", listTransitSwitches());
+  }
+
+  /** Waits for the next probes. */
+  private void setDropping(int linkIndex, boolean isDropping) {
+    dataPlane.getCabling().setDropping(dataPlane.getSourcePort(2 * linkIndex), isDropping);
+    deployment.getEvents().runFor(65_000);
+  }
+
+  @Test void ingressesReturnAfterAnOutageThatTheLogHasMissed() {
     deployment.getHosts().forEach(host -> host.getThread(ControllerThread.STATE).pause());
     dataPlane.setLinkCut(LAST_LINK_OF_X, true);
     assertTransitSwitchesAfter(SWITCHOVER_MILLIS, "yy");

@@ -297,6 +297,12 @@ final class PathRules {
    * Returns whether {@code links} are a loop-free path of the inventory that meets {@code demand}.
    */
   boolean isValidPath(int[] links, Demand demand) {
+    return isIntactPath(links, demand)
+        && ExcludedLinks.findFirst(state.getInventory(), demand, links) < 0;
+  }
+
+  /** Ignores the exclusions, since a path that has joined one stays until a detour fits. */
+  boolean isIntactPath(int[] links, Demand demand) {
     Inventory inventory = state.getInventory();
     IntSet visitedSwitches = new IntOpenHashSet(links.length);
     int switchIndex = demand.source();
@@ -311,7 +317,7 @@ final class PathRules {
       switchIndex = inventory.getTarget(link);
     }
     return (links.length > 0 || demand.isEthernet())
-        && ExcludedLinks.findFirst(inventory, demand, links) < 0
+        
         && switchIndex == demand.destination()
         && !visitedSwitches.contains(switchIndex)
         && inventory.getPathDelayMicros(links) <= demand.maxDelayMicros();

@@ -34,6 +34,9 @@ public interface PathSearch {
   /** Returns whether fresh reports show each of the directed {@code links} as up. */
   boolean areLinksUp(int[] links);
 
+  /** Returns whether the directed {@code link} has flapped recently, also while it is down. */
+  boolean isDamped(int link);
+
   /** Returns the size of the largest probe that has crossed the directed {@code link}, or 0. */
   int getVerifiedMtuBytes(int link);
 

@@ -38,15 +38,20 @@ final class PreemptionPlanner {
    * The change that lacks bandwidth.
    *
    * @param isRestoration see {@link PathSearch#findRoute}
+   * @param isUsable tests a directed link, whatever is booked on it
    * @param preview returns the outcome of the change to a route once that has the bandwidth
    */
   record Winner(
-      String id, PathRequirement path, boolean isRestoration, Function<Route, Outcome> preview) {
+      String id, PathRequirement path, boolean isRestoration, IntPredicate isUsable, Function<Route, Outcome> preview) {
+    Winner(String id, PathRequirement path, boolean isRestoration, Function<Route, Outcome> preview) {
+      this(id, path, isRestoration, _ -> true, preview);
+    }
+
     /** Any thread. */
     PreemptiveSearch.@Nullable Result findRoute(
         PreemptiveSearch preemptiveSearch, PathSearch search, LinkBookings bookings) {
       return preemptiveSearch.findRoute(
-          bookings, path, fits -> search.findRoute(bookings, path, fits, isRestoration));
+          bookings, path, fits -> search.findRoute(bookings, path, fits.and(isUsable), isRestoration));
     }
   }
 
@@ -109,6 +114,13 @@ final class PreemptionPlanner {
                     || !areNewLinksUp(record, route)
                 ? Outcome.NO_CAPACITY
                 : pathRules.previewMove(budget, record, record.bandwidthMbps(), route));
+  }
+
+  /** Returns the winner for a move off a flapping link, which must not lead onto another. */
+  Winner createStableWinner(MemoryBudget budget, ReservationRecord record) {
+    Winner move = createOptionalWinner(budget, record, /* isStandby= */ false);
+    return new Winner(
+        move.id(), move.path(), move.isRestoration(), link -> !search.isDamped(link), move.preview());
   }
 
   private boolean areNewLinksUp(ReservationRecord record, Route route) {

@@ -138,8 +138,8 @@ public final class PreemptiveSearch {
                 for (IntSet kept : paths) {
                   Route pair =
                       search.apply(createFitTest(bookings, path, priority).or(kept::contains));
-                  if (pair != null) {
-                    return pair;
+                  // Admission would refuse a pair across a drain.
+                  if (pair != null && !Routes.entersDrain(bookings.getInventory(), null, List.of(pair))) { return pair;
                   }
                 }
               }

@@ -69,7 +69,7 @@ final class RestorationRules {
         && legs.stream()
             .filter(leg -> !leg.role().isReverse())
             .allMatch(
-                leg -> pathRules.isValidPath(leg.paths().getLast().links(), record.demand()))) {
+                leg -> pathRules.isIntactPath(leg.paths().getLast().links(), record.demand()))) {
       log.addKey(ReservationKeys.hashId(record.id()));
       legs.forEach(
           leg -> log.getWriter().addReinstallPath(record.slot(), leg.role(), pathRevision));
@@ -106,6 +106,14 @@ final class RestorationRules {
             != state.getInventory().getRevision()) {
       // The newer inventory may have a path.
       outcome = Outcome.CONFLICT;
+    } else if (candidates.isEmpty() && leavesFlappingLink(change)) {
+      outcome =
+          preemptVictims(
+              pending,
+              preemptor.getPlanner().createStableWinner(pending.getMemoryBudget(), record));
+      if (outcome == null) {
+        return;
+      }
     } else if (candidates.isEmpty() && keepsPathOnFailure(change)) {
       outcome =
           change.getCause() == DecisionCause.LINK_SUSPECT.ordinal() && hasWorkingPath(record)
@@ -222,6 +230,14 @@ final class RestorationRules {
         || (change.getCause() == DecisionCause.SWITCH_FAULT.ordinal() && !change.getIsEviction());
   }
 
+  /** Such a change has no reason to mark its record down, since the link keeps returning. */
+  private static boolean leavesFlappingLink(Restore.Change change) {
+    return change.getCause() == DecisionCause.LINK_DOWN.ordinal()
+        && change.getMayPreempt()
+        && !change.getChangesStandby()
+        && change.getDownReason() == DownReason.NONE.ordinal();
+  }
+
   /** Returns whether the change is deferred. Otherwise the origin's next retry repeats this. */
   private boolean tryPreempt(PendingProposal pending, ReservationRecord record) {
     return preemptVictims(
@@ -259,7 +275,7 @@ final class RestorationRules {
     PathVersion path = record.getCurrentPath();
     return path != null
         && pathSearch.areLinksUp(path.links())
-        && pathRules.isValidPath(path.links(), record.demand());
+        && pathRules.isIntactPath(path.links(), record.demand());
   }
 
   private boolean trySearch(

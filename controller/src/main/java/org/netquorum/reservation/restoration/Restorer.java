@@ -800,19 +800,28 @@ public final class Restorer
         : null;
   }
 
-  /** A leader of release 0.4.0 would mark the record down if the preemption fails. */
   private boolean mayPreemptWhileActive(Plan plan) {
-    return plan.mayPreempt() && state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION;
+    return plan.mayPreempt() && keepsPathIfPreemptionFails();
+  }
+
+  /** A leader of release 0.4.0 would mark the record down. */
+  private boolean keepsPathIfPreemptionFails() {
+    return state.getState().getClusterVersion() >= VersionRange.SECOND_VERSION;
   }
 
   /** Returns null if the record is to stay as it is for now. */
   private Restore.@Nullable Change createChange(Plan plan) {
     ReservationRecord record = plan.record();
     RestorationAction action = pathHealth.selectAction(record);
-    if (!action.concernsPrimaryPath() || waitsForFlappingLink(plan)) {
+    if (!action.concernsPrimaryPath()) {
       return null;
     }
     Restore.Change.Builder change = startChange(record, action);
+    if (waitsForFlappingLink(plan)) {
+      return plan.mayLeaveDampedLinks() && action.cause() == DecisionCause.LINK_DOWN && keepsPathIfPreemptionFails()
+          ? change.setMayPreempt(true).build()
+          : null;
+    }
     boolean isEviction = action.kind() == Kind.EVICT;
     boolean isRefused =
         (isEviction && pathHealth.hasUnavoidableShortage(record))
