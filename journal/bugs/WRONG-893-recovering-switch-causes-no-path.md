@@ -1,6 +1,6 @@
 # WRONG-893: a switch that recovered during a pair search caused `NO_PATH`
 
-**Found by** a model reviewer of the code, as a lead. A test that clears the switch's condition at each lookup in turn confirmed it.
+**Found by** a model reviewer of the code, as a lead, and then on real processes by an independent model tester of the clients' record. A test that clears the switch's condition at each lookup in turn confirmed it.
 
 **Cause.** The search skipped a switch that could not install rules. `StandbyPlanner.findBestPair` then read the set of those switches again, found it empty, and concluded that no pair exists.
 

@@ -67,7 +67,8 @@ public record LeaderPathSearch(PathPlanner planner, ReservationCounters counters
     return planner.getLinkStates().isDamped(link);
   }
 
-  @Override public int getVerifiedMtuBytes(int link) {
+  @Override
+  public int getVerifiedMtuBytes(int link) {
     return planner.getVerifiedMtuBytes(link);
   }
 

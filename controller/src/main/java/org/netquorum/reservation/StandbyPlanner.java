@@ -94,7 +94,8 @@ public final class StandbyPlanner {
     }
     Inventory inventory = bookings.getInventory();
     PathResult refusal;
-    if (!wasCurrent || (metUncertain[0] && findPair(bookings, path, fits, isAvoided, optimistic) != null)) {
+    if (!wasCurrent
+        || (metUncertain[0] && findPair(bookings, path, fits, isAvoided, optimistic) != null)) {
       refusal = new PathResult.StaleView();
     } else if (fullLinks.isEmpty() && !metAvoided[0]) {
       refusal = new PathResult.NoPath();
@@ -139,7 +140,8 @@ public final class StandbyPlanner {
     }
     IntFunction<LinkState> undrained = links.restrictDrains(states, IntSet.of());
     return Objects.requireNonNullElse(
-        runInBackground(() -> toRoute(findPair(bookings, path, fits, isAvoided, undrained))), route);
+        runInBackground(() -> toRoute(findPair(bookings, path, fits, isAvoided, undrained))),
+        route);
   }
 
   private static @Nullable Route runInBackground(Supplier<@Nullable Route> search) {
@@ -159,7 +161,9 @@ public final class StandbyPlanner {
             && isUsable(
                 bookings.getInventory(),
                 record.demand(),
-                standby, createAvoidanceTest(bookings, record.demand()).negate(), getStableStates(bookings, record.demand()))
+                standby,
+                createAvoidanceTest(bookings, record.demand()).negate(),
+                getStableStates(bookings, record.demand()))
         ? Routes.createRoute(standby.links())
         : null;
   }
@@ -235,9 +239,15 @@ public final class StandbyPlanner {
         getDemandLinks(bookings, demand)
             .createEgressShortageTest(bookings, path, /* entryCount= */ 1);
     IntPredicate isAvoided = createAvoidanceTest(bookings, demand);
-    PairSearch search = createSearch( bookings.getInventory(), demand, link -> { 
-    if (isAvoided.test(link)) { return false; }
-    boolean fits = bookings.canAddPath(link, path) && !lacksEgressEntry.test(link);
+    PairSearch search =
+        createSearch(
+            bookings.getInventory(),
+            demand,
+            link -> {
+              if (isAvoided.test(link)) {
+                return false;
+              }
+              boolean fits = bookings.canAddPath(link, path) && !lacksEgressEntry.test(link);
               if (!fits) {
                 onFullLink.run();
               }
@@ -258,8 +268,11 @@ public final class StandbyPlanner {
   private @Nullable FoundPair findPair(
       LinkBookings bookings,
       PathRequirement path,
-      IntPredicate fits, IntPredicate isAvoided, IntFunction<LinkState> states) {
-    Inventory inventory = bookings.getInventory(); Demand demand = path.demand();
+      IntPredicate fits,
+      IntPredicate isAvoided,
+      IntFunction<LinkState> states) {
+    Inventory inventory = bookings.getInventory();
+    Demand demand = path.demand();
     PairSearch search = createSearch(inventory, demand, isAvoided.negate().and(fits), states);
     for (PathVersion preferred : path.preferredPaths()) {
       // A path that stays needs no label or table entry.
@@ -268,7 +281,9 @@ public final class StandbyPlanner {
                   inventory,
                   demand,
                   preferred,
-                  link -> !isAvoided.test(link) && (bookings.hasCapacity(link, path) || fits.test(link)),
+                  link ->
+                      !isAvoided.test(link)
+                          && (bookings.hasCapacity(link, path) || fits.test(link)),
                   states)
               ? search.findPartner(preferred.links())
               : null;
@@ -285,13 +300,12 @@ public final class StandbyPlanner {
       PathVersion path,
       IntPredicate fits,
       IntFunction<LinkState> states) {
-    
+
     return inventory.getPathDelayMicros(path.links()) <= demand.maxDelayMicros()
         && Arrays.stream(path.links())
             .allMatch(link -> {
               LinkState state = inventory.isLinkRemoved(link) ? LinkState.DOWN : states.apply(link);
-              return (state == LinkState.UP || state == LinkState.DAMPED)
-                  && fits.test(link);
+              return (state == LinkState.UP || state == LinkState.DAMPED) && fits.test(link);
             });
   }
 

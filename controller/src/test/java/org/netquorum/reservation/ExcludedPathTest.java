@@ -26,7 +26,9 @@ class ExcludedPathTest {
   ExcludedPathTest() {
     addToRiskGroup(1);
     var exclusions = new DemandOptions.Exclusions(List.of(), List.of(), List.of("duct"));
-    var endpoints = new WriteRequest.Endpoints("a", "b", 100, null, DemandOptions.DEFAULT.withExclusions(exclusions));
+    var endpoints =
+        new WriteRequest.Endpoints(
+            "a", "b", 100, null, DemandOptions.DEFAULT.withExclusions(exclusions));
     cluster.await(cluster.submit(2, Request.Kind.RESERVE, "r", 0, 10, endpoints));
     addToRiskGroup(0);
   }
@@ -47,7 +49,12 @@ class ExcludedPathTest {
   @Test
   void missingRuleUnconfirmsThePath() {
     cluster.confirmsIngress = false;
-    cluster.replicas.get(1).manager.getMissingRuleListener().onRuleMissing(getRecord().slot(), getRecord().revision());
+    cluster
+        .replicas
+        .get(1)
+        .manager
+        .getMissingRuleListener()
+        .onRuleMissing(getRecord().slot(), getRecord().revision());
     cluster.advanceMillis(50);
     assertFalse(getRecord().isConfirmed());
   }
@@ -70,7 +77,8 @@ class ExcludedPathTest {
   }
 
   private CompletableFuture<InventoryUpdate> loadDelay(long delayMicros, boolean isForced) {
-    Topology.Builder topology = ScriptedCluster.createTopology(LINKS).toBuilder().setForce(isForced);
+    Topology.Builder topology =
+        ScriptedCluster.createTopology(LINKS).toBuilder().setForce(isForced);
     topology.getLinksBuilder(0).setDelayUs(delayMicros);
     return cluster.loadTopology(topology.build());
   }

@@ -285,11 +285,13 @@ final class ScriptedCluster {
     }
 
     @Override
-  public boolean isDamped(int link) {
-    return search.isDamped(link);
-  }
+    public boolean isDamped(int link) {
+      return search.isDamped(link);
+    }
 
-  @Override public int getVerifiedMtuBytes(int link) { return search.getVerifiedMtuBytes(link);
+    @Override
+    public int getVerifiedMtuBytes(int link) {
+      return search.getVerifiedMtuBytes(link);
     }
 
     @Override

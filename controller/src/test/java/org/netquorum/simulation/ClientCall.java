@@ -1,6 +1,5 @@
 package org.netquorum.simulation;
 
-import org.netquorum.api.DrainRequest;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.grpc.MethodDescriptor;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.DrainRequest;
 import org.netquorum.api.Reason;
 import org.netquorum.model.EventQueue;
 import org.netquorum.server.api.FenceSource;

@@ -1,7 +1,7 @@
 package org.netquorum.simulation;
 
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -103,7 +103,10 @@ class LocalSwitchoverTest extends ThreeRouteFixture {
     dataPlane.setLinkCut(FIRST_LINK_OF_X, true);
     dataPlane.setLinkCut(LAST_LINK_OF_X, true);
     deployment.getEvents().runFor(10_000);
-    expectFailure("OUTAGE-894", "expected: <yy> but was: <xy>", () -> assertEquals("yy", listTransitSwitches()));
+    expectFailure(
+        "OUTAGE-894",
+        "expected: <yy> but was: <xy>",
+        () -> assertEquals("yy", listTransitSwitches()));
 
     deployment.getNetwork().healPartitions();
     assertTransitSwitchesAfter(3000, "yy");
@@ -125,7 +128,8 @@ class LocalSwitchoverTest extends ThreeRouteFixture {
     deployment.getEvents().runFor(65_000);
   }
 
-  @Test void ingressesReturnAfterAnOutageThatTheLogHasMissed() {
+  @Test
+  void ingressesReturnAfterAnOutageThatTheLogHasMissed() {
     deployment.getHosts().forEach(host -> host.getThread(ControllerThread.STATE).pause());
     dataPlane.setLinkCut(LAST_LINK_OF_X, true);
     assertTransitSwitchesAfter(SWITCHOVER_MILLIS, "yy");

@@ -317,7 +317,6 @@ final class PathRules {
       switchIndex = inventory.getTarget(link);
     }
     return (links.length > 0 || demand.isEthernet())
-        
         && switchIndex == demand.destination()
         && !visitedSwitches.contains(switchIndex)
         && inventory.getPathDelayMicros(links) <= demand.maxDelayMicros();

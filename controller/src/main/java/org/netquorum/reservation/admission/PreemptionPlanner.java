@@ -42,8 +42,13 @@ final class PreemptionPlanner {
    * @param preview returns the outcome of the change to a route once that has the bandwidth
    */
   record Winner(
-      String id, PathRequirement path, boolean isRestoration, IntPredicate isUsable, Function<Route, Outcome> preview) {
-    Winner(String id, PathRequirement path, boolean isRestoration, Function<Route, Outcome> preview) {
+      String id,
+      PathRequirement path,
+      boolean isRestoration,
+      IntPredicate isUsable,
+      Function<Route, Outcome> preview) {
+    Winner(
+        String id, PathRequirement path, boolean isRestoration, Function<Route, Outcome> preview) {
       this(id, path, isRestoration, _ -> true, preview);
     }
 
@@ -51,7 +56,9 @@ final class PreemptionPlanner {
     PreemptiveSearch.@Nullable Result findRoute(
         PreemptiveSearch preemptiveSearch, PathSearch search, LinkBookings bookings) {
       return preemptiveSearch.findRoute(
-          bookings, path, fits -> search.findRoute(bookings, path, fits.and(isUsable), isRestoration));
+          bookings,
+          path,
+          fits -> search.findRoute(bookings, path, fits.and(isUsable), isRestoration));
     }
   }
 
@@ -120,7 +127,11 @@ final class PreemptionPlanner {
   Winner createStableWinner(MemoryBudget budget, ReservationRecord record) {
     Winner move = createOptionalWinner(budget, record, /* isStandby= */ false);
     return new Winner(
-        move.id(), move.path(), move.isRestoration(), link -> !search.isDamped(link), move.preview());
+        move.id(),
+        move.path(),
+        move.isRestoration(),
+        link -> !search.isDamped(link),
+        move.preview());
   }
 
   private boolean areNewLinksUp(ReservationRecord record, Route route) {

@@ -139,7 +139,9 @@ public final class PreemptiveSearch {
                   Route pair =
                       search.apply(createFitTest(bookings, path, priority).or(kept::contains));
                   // Admission would refuse a pair across a drain.
-                  if (pair != null && !Routes.entersDrain(bookings.getInventory(), null, List.of(pair))) { return pair;
+                  if (pair != null
+                      && !Routes.entersDrain(bookings.getInventory(), null, List.of(pair))) {
+                    return pair;
                   }
                 }
               }

@@ -108,7 +108,8 @@ public final class RestorationSimulator {
     log.getWriter().addInventoryChunk(/* originId= */ 0, lastChunk, /* accepted= */ true);
     log.endDecision();
     return findRecordsOnLinks(findDegradedLinks(base, state.getInventory()).stream()).stream()
-        .filter(record -> !pathRules.isIntactPath(record.paths().getLast().links(), record.demand()))
+        .filter(
+            record -> !pathRules.isIntactPath(record.paths().getLast().links(), record.demand()))
         .sorted(Comparator.comparingInt(record -> record.demand().options().priority()))
         .toList();
   }

@@ -1,11 +1,11 @@
 package org.netquorum.reservation.restoration;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
@@ -48,17 +48,32 @@ final class RestorationPlanner {
    * {@code mayHavePath} is true if there are no candidates, but a later search might find one, or
    * if a full link may hide a better one from an {@code IMPROVEMENT}. {@code blockingLinks} are the
    * full links that keep a record down. {@code downReason} tells why there are no candidates, and
-   * is {@code NONE} if the view cannot tell. {@code mayLeaveDampedLinks} is true if the path and all
-   * candidates have a damped link, but a preemption would give a path without one.
+   * is {@code NONE} if the view cannot tell. {@code mayLeaveDampedLinks} is true if the path and
+   * all candidates have a damped link, but a preemption would give a path without one.
    */
   record Plan(
       ReservationRecord record,
       List<Route> candidates,
       boolean mayHavePath,
       IntList blockingLinks,
-      DownReason downReason, boolean mayPreempt, boolean mayLeaveDampedLinks) {
-    Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath, IntList blockingLinks, DownReason downReason, boolean mayPreempt) {
-      this(record, candidates, mayHavePath, blockingLinks, downReason, mayPreempt, /* mayLeaveDampedLinks= */ false);
+      DownReason downReason,
+      boolean mayPreempt,
+      boolean mayLeaveDampedLinks) {
+    Plan(
+        ReservationRecord record,
+        List<Route> candidates,
+        boolean mayHavePath,
+        IntList blockingLinks,
+        DownReason downReason,
+        boolean mayPreempt) {
+      this(
+          record,
+          candidates,
+          mayHavePath,
+          blockingLinks,
+          downReason,
+          mayPreempt,
+          /* mayLeaveDampedLinks= */ false);
     }
 
     Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
@@ -81,7 +96,11 @@ final class RestorationPlanner {
           candidates.stream().filter(isUsable).toList(),
           mayHavePath,
           blockingLinks,
-          downReason, mayPreempt, mayLeaveDampedLinks); } }
+          downReason,
+          mayPreempt,
+          mayLeaveDampedLinks);
+    }
+  }
 
   /** Why the records of a batch need a search. */
   enum Purpose {
@@ -237,13 +256,18 @@ final class RestorationPlanner {
   }
 
   private boolean fitsAfterPreemption(
-      LinkBookings bookings, ReservationRecord record, PathRequirement path, boolean isRestoration, IntPredicate isUsable) {
+      LinkBookings bookings,
+      ReservationRecord record,
+      PathRequirement path,
+      boolean isRestoration,
+      IntPredicate isUsable) {
     return PreemptiveSearch.mayHaveVictims(bookings, path)
         && SwitchShortage.findForMove(bookings, record, record.bandwidthMbps()) == null
         && planner.findFreshRoute(
                 bookings,
                 path,
-                isUsable.and(link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)),
+                isUsable.and(
+                    link -> bookings.fitsAfterPreemption(link, path, path.getPriority() + 1)),
                 isRestoration)
             != null;
   }
@@ -274,7 +298,9 @@ final class RestorationPlanner {
               && fitsAfterPreemption(
                   bookings,
                   record,
-                  PathRequirement.ofMove(record, record.bandwidthMbps()), /* isRestoration= */ true), mayLeaveDampedLinks);
+                  PathRequirement.ofMove(record, record.bandwidthMbps()),
+                  /* isRestoration= */ true),
+          mayLeaveDampedLinks);
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();
@@ -287,16 +313,22 @@ final class RestorationPlanner {
         isRetry && restoration.excludedFull(),
         IntList.of(),
         DownReason.NO_CAPACITY,
-        isRetry && mayPreemptOutsideDrains(bookings, record, candidates), mayLeaveDampedLinks);
+        isRetry && mayPreemptOutsideDrains(bookings, record, candidates),
+        mayLeaveDampedLinks);
   }
 
   private boolean mayLeaveDampedLinks(
       LinkBookings bookings, ReservationRecord record, List<Route> candidates) {
     IntPredicate isDamped = planner.getLinkStates()::isDamped;
     return Arrays.stream(record.getCurrentLinks()).anyMatch(isDamped)
-        && candidates.stream().allMatch(route -> Arrays.stream(Routes.getLinks(route)).anyMatch(isDamped))
+        && candidates.stream()
+            .allMatch(route -> Arrays.stream(Routes.getLinks(route)).anyMatch(isDamped))
         && fitsAfterPreemption(
-            bookings, record, PathRequirement.ofMove(record, record.bandwidthMbps()), /* isRestoration= */ false, isDamped.negate());
+            bookings,
+            record,
+            PathRequirement.ofMove(record, record.bandwidthMbps()),
+            /* isRestoration= */ false,
+            isDamped.negate());
   }
 
   /** A path on a suspect link may enter no drain, so such candidates do not spare a victim. */

@@ -818,7 +818,9 @@ public final class Restorer
     }
     Restore.Change.Builder change = startChange(record, action);
     if (waitsForFlappingLink(plan)) {
-      return plan.mayLeaveDampedLinks() && action.cause() == DecisionCause.LINK_DOWN && keepsPathIfPreemptionFails()
+      return plan.mayLeaveDampedLinks()
+              && action.cause() == DecisionCause.LINK_DOWN
+              && keepsPathIfPreemptionFails()
           ? change.setMayPreempt(true).build()
           : null;
     }

@@ -1,7 +1,7 @@
 package org.netquorum.simulation.checker;
 
-import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.AddControllerRequest;
+import org.netquorum.api.DrainElementRequest;
 import org.netquorum.api.RemoveControllerRequest;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.SetQuorumRequest;
@@ -34,7 +34,8 @@ public final class TimelyAnswers implements DeploymentObserver {
   private static boolean isOperatorWrite(ClientCall<?, ?> call) {
     return switch (call.getRequest()) {
       case Topology _,
-          RemoveLinkRequest _, DrainElementRequest _,
+          RemoveLinkRequest _,
+          DrainElementRequest _,
           AddControllerRequest _,
           RemoveControllerRequest _,
           SetQuorumRequest _ ->

@@ -80,20 +80,26 @@ public final class TruthfulRefusals implements DeploymentObserver {
     IntPredicate isUp = direction -> networkHistory.isUsableSince(direction / 2, oldestNanos);
     // A retry gets the stored refusal, whose message cannot name a learned limit that has ended.
     ClientCall<?, ?> first = firstAttempts.get(List.of(request.getId(), request.getRequestId()));
-    IntPredicate hadLearnedLimit = switchIndex -> call != first
-              && call.getErrorMessage().contains("but fits now")
-              && dataPlane.getSwitch(switchIndex).hasRefusedAsFull()
-              && learnedLimitNanos.getOrDefault(
-                      topology.getNodes(switchIndex).getId(), Long.MIN_VALUE)
-                  >= first.getStartNanos();
+    IntPredicate hadLearnedLimit =
+        switchIndex ->
+            call != first
+                && call.getErrorMessage().contains("but fits now")
+                && dataPlane.getSwitch(switchIndex).hasRefusedAsFull()
+                && learnedLimitNanos.getOrDefault(
+                        topology.getNodes(switchIndex).getId(), Long.MIN_VALUE)
+                    >= first.getStartNanos();
     IntPredicate mayRefuse =
-        switchIndex -> hasLimit(switchIndex, request) || hadLearnedLimit.test(switchIndex) || call.getErrorMessage().contains("switch \"");
+        switchIndex ->
+            hasLimit(switchIndex, request)
+                || hadLearnedLimit.test(switchIndex)
+                || call.getErrorMessage().contains("switch \"");
     // A search treats the links of a switch that refuses or delays rules as full.
     IntPredicate neverFills =
         direction ->
             dataPlane.getLink(direction / 2).getCapacityMbps() - request.getBandwidthMbps()
                     > Topologies.UNLIMITED_MBPS / 2
-                && !mayRefuse.test(dataPlane.getSourceSwitch(direction)) && !mayRefuse.test(dataPlane.getSourceSwitch(direction ^ 1));
+                && !mayRefuse.test(dataPlane.getSourceSwitch(direction))
+                && !mayRefuse.test(dataPlane.getSourceSwitch(direction ^ 1));
     boolean isTruthful =
         switch (call.getReason()) {
           case NO_PATH -> !hasPath(request, isUp);
@@ -107,10 +113,9 @@ public final class TruthfulRefusals implements DeploymentObserver {
     InvariantViolation.check(isTruthful, this, () -> "the network contradicts " + call);
   }
 
-  /**
-   * Returns whether the switch declares a limit that may refuse the request.
-   */
-  private boolean hasLimit(int switchIndex, ReserveRequest request) { Node node = topology.getNodes(switchIndex);
+  /** Returns whether the switch declares a limit that may refuse the request. */
+  private boolean hasLimit(int switchIndex, ReserveRequest request) {
+    Node node = topology.getNodes(switchIndex);
     return node.hasMaxRules()
         || (node.getId().equals(request.getSource())
             && (node.hasMaxMeters()
