@@ -48,7 +48,7 @@ Only Open vSwitch can search a table twice. Elsewhere, a *bypass rule* per restr
 
 One exception per portless rule and port would have needed no conversion. But admission does not know a switch's make, so it would have had to book that product on Open vSwitch too.
 
-**Tests.** The four tests of `HostIsolationTest` whose names start with `standardSwitch` and concern IPv4. One traces six nested prefixes after each command of both conversions. No such hardware was available.
+**Tests.** The four tests of `HostIsolationTest` whose names start with `standardSwitch` and concern IPv4. One traces six nested prefixes after each command of both conversions. No such hardware was available. With the detection of Open vSwitch turned off for one run, both of its datapaths lost no packet of a reservation that was raised, and handed off the port's other packets.
 
 **Cost.** A switch with both binding labels and portless IPv4 matches books two entries per restricted port. Open vSwitch uses one.
 
