@@ -351,7 +351,7 @@ class FullTableRecoveryTest {
     startCluster(/* isDeclared= */ false);
     reservePaths(3);
     restartControllers(() -> {
-      for (String id : fullIds.split(" ")) {
+      for (String id : fullIds.split(" ", -1)) {
         deleteStaticRules(id);
         shrinkTable(id, 0);
       }

@@ -189,7 +189,8 @@ final class HopEntry extends RuleEntry {
   }
 
   boolean needsSegmentRules() {
-    return getTarget() instanceof HopRule rule && rule.needsSegmentRules();
+    HopRule rule = getTarget();
+    return rule != null && rule.needsSegmentRules();
   }
 
   private boolean holdsRule(HopRule rule) {
