@@ -1,9 +1,17 @@
 package org.netquorum.openvswitch;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
+import static org.netquorum.openvswitch.DiamondNetwork.H3_ADDRESS;
+import static org.netquorum.openvswitch.DiamondNetwork.H3_PORT;
+import static org.netquorum.openvswitch.DiamondNetwork.H4_PORT;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.netquorum.api.Match;
 import org.netquorum.model.Member;
 
 /** Runs the contract on the Linux kernel datapath, in a virtual machine, over TLS. */
@@ -13,6 +21,34 @@ class KernelDatapathTest extends IsolationContract {
 
   KernelDatapathTest() {
     super(Datapath.KERNEL);
+  }
+
+  @Test
+  void ethernetServiceDeliversAnUnsegmentedPacket() {
+    reserveService(
+        createRequest("port", 30),
+        Match.newBuilder().setInPort(H4_PORT).setEgressPort(H3_PORT).build());
+    assertEquals(4, countDeliveredSegments());
+    changeNetwork("h4", "ethtool -K eth0 tx on", "ethtool -K eth0 tx off");
+    expectFailure("MINOR-120", "but was: <0>", () -> assertEquals(4, countDeliveredSegments()));
+  }
+
+  /** Sends one UDP packet of four segments (socket option 103) to a closed port of h3. */
+  private int countDeliveredSegments() {
+    String readCounter = "awk '/^Udp: [0-9]/ { print $3 }' /proc/net/snmp";
+    int initialCount = Integer.parseInt(testbed.runScript("h3", readCounter).strip());
+    testbed.runScript(
+        "h4",
+        """
+        ping -c 1 -w 60 %s
+        python3 -c 'import socket
+        sender = socket.socket(type=socket.SOCK_DGRAM)
+        sender.setsockopt(socket.SOL_UDP, 103, 200)
+        sender.sendto(bytes(800), ("%1$s", 9))'
+        ping -c 1 -w 60 %1$s
+        """
+            .formatted(H3_ADDRESS));
+    return Integer.parseInt(testbed.runScript("h3", readCounter).strip()) - initialCount;
   }
 
   @Override

@@ -159,7 +159,7 @@ abstract class ServiceContract extends DatapathContract {
         network.listFlows("s1").stream().filter(rule -> rule.contains("output")).toList());
   }
 
-  private Reservation reserveService(ReserveRequest.Builder request, Match match) {
+  Reservation reserveService(ReserveRequest.Builder request, Match match) {
     Reservation reservation =
         client.reserve(request.setBidirectional(true).setMatch(match).build());
     assertEquals(ReservationState.INSTALLED, reservation.getState());
