@@ -14,6 +14,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.model.DemandEdit;
+import org.netquorum.model.DemandOptions;
+import org.netquorum.reservation.ReservationView;
+import java.util.Optional;
 import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
@@ -333,6 +337,30 @@ class WriteScenariosTest {
   void staleLinkThatMightHoldAPathGivesStaleView() {
     cluster.setLinkState(0, LinkState.STALE);
     cluster.assertRefused(Reason.STALE_VIEW, cluster.reserve(1, "r", "a", "b", 500));
+  }
+
+  /** CRASH-903. The path of such a service has no link. */
+  @Test
+  void protectionOfAServiceWithinOneSwitchWaitsForAnOverdueView() {
+    var service =
+        new WriteRequest.Endpoints(
+            "a",
+            "a",
+            1000,
+            new TrafficMatch(7, 0, 0, 0, 0, 0, 8),
+            DemandOptions.DEFAULT.withService(true, DemandOptions.Payload.ETHERNET));
+    cluster.await(cluster.submit(1, Request.Kind.RESERVE, "r", 0, 1, service));
+    cluster.linkStates.current = false;
+    var edit = new DemandEdit(null, null, DemandOptions.Protection.STANDBY, null, null, false);
+    CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
+    cluster.replicas.getFirst().writer.submitWrite(
+        new WriteRequest(
+            Request.Kind.RESIZE, "r", 1, 0, 1, null, 0, 0, true, edit, false, Grant.UNRESTRICTED, () -> false),
+        reply);
+    cluster.advanceMillis(100);
+    assertFalse(reply.isDone());
+    cluster.linkStates.current = true;
+    cluster.assertRefused(Reason.NO_PATH, reply);
   }
 
   @Test

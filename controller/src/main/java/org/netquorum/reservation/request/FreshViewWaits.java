@@ -42,7 +42,7 @@ final class FreshViewWaits {
    *   <li>{@code timeoutNanos} have passed.
    * </ul>
    *
-   * @param links a path that lacks only a fresh view, or null if none is known
+   * @param links a path that lacks only a fresh view, or null if none is known. That of a service within one switch is empty.
    */
   void addWait(
       Demand demand,
@@ -80,6 +80,7 @@ final class FreshViewWaits {
   private boolean maySucceed(Wait wait, long nowNanos) {
     int[] links = wait.links();
     if (links != null
+        && links.length > 0
         && (isSilent(wait.demand().source(), links[0])
             || isSilent(wait.demand().destination(), links[links.length - 1]))) {
       return false;
