@@ -170,7 +170,7 @@ public final class ControllerAssembly {
         new MemberHeaps(
             config.id(),
             environment.getMaxHeapBytes(),
-            log::getMembers,
+            log::getVoters,
             network.openChannel(stateThread, HEAP_TOPIC),
             environment.openHeapStore(),
             stateThread);
@@ -248,7 +248,7 @@ public final class ControllerAssembly {
             flowCacheLag,
             new LocalRuleMemoryLimit(
                 reservationState,
-                () -> new MemoryBudget(environment.getMaxHeapBytes(), log.getMembers().size())));
+                () -> new MemoryBudget(environment.getMaxHeapBytes(), log.getVoterIds().size())));
     usageReader =
         new UsageReader(
             stateThread,

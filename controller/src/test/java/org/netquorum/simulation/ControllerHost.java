@@ -56,6 +56,8 @@ public final class ControllerHost {
   private static final long DISK_DELAY_NANOS = 2 * EventQueue.MILLISECOND;
   private static final long BOOTSTRAP_TIMEOUT_MILLIS = 1000;
   private static final long HEAP_BYTES = 2L << 30;
+
+  private long heapBytes = HEAP_BYTES;
   private static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
   private final SimulatedDeployment deployment;
@@ -106,6 +108,11 @@ public final class ControllerHost {
   public void setCpu(SimulatedCpu cpu) {
     this.cpu = cpu;
     boot.process.setCpu(cpu);
+  }
+
+  /** Takes effect at the next start of the process. */
+  public void setHeapBytes(long value) {
+    heapBytes = value;
   }
 
   public boolean isLeader() {
@@ -424,7 +431,7 @@ public final class ControllerHost {
 
     @Override
     public long getMaxHeapBytes() {
-      return HEAP_BYTES;
+      return heapBytes;
     }
 
     @Override

@@ -153,6 +153,30 @@ class LifecycleTest {
     assertFalse(deployment.getHost(followerId).isReady());
   }
 
+  /** OUTAGE-905. The joining controller stores nothing, so it does not become a member. */
+  @Test
+  void heapOfAJoiningControllerLimitsTheStateOnlyOnceItIsAMember() {
+    ControllerHost joiner = deployment.getHost(4);
+    joiner.killProcess();
+    joiner.setHeapBytes(192 << 20);
+    joiner.startProcess();
+    advanceMillis(1_000);
+    joiner.degradeDisk(8_000);
+    addSpareController(leaderId);
+    advanceMillis(4_000);
+    ClusterStatus status = deployment.readStatus(leaderId);
+    assertEquals(4, status.getControllersCount());
+    assertFalse(status.getProblemsList().toString().contains("MiB on c4"), status::toString);
+    joiner.repairDisk();
+    deployment.runUntil(
+        30_000,
+        "c4 is a member",
+        () -> deployment.getHost(leaderId).getAssembly().getLog().getVoterIds().contains(4));
+    advanceMillis(1_000);
+    status = deployment.readStatus(leaderId);
+    assertTrue(status.getProblemsList().toString().contains("MiB on c4"), status::toString);
+  }
+
   @Test
   void unreachableJoiningControllerDoesNotCountAgainstTheMajority() {
     deployment.getHost(4).killProcess();

@@ -142,7 +142,7 @@ public final class ReservationManager {
             new WorkScheduler.Limits(/* threadCount= */ 1, READ_BATCH_SIZE, QUEUE_CAPACITY),
             Job.createHandler(Runnable::run));
     stateJobs.addWindow(WorkClass.REQUEST, () -> READ_WINDOW_SIZE);
-    stateLimit = new StateLimit(state, smallestHeap, () -> replicatedLog.getMembers().size());
+    stateLimit = new StateLimit(state, smallestHeap, () -> replicatedLog.getVoters().size());
     PathPlanner planner =
         new PathPlanner(
             routing.pathFinders(),

@@ -78,7 +78,7 @@ public record MemoryBudget(long heapBytes, int memberCount) {
             || state.store.size.getOverlapBytes() + pathBytes <= getShareBytes())) {
       return true;
     }
-    return computeUsedBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
+    return computeUsedBytes(state) - computeFurtherLegBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
   }
 
   /**
@@ -87,7 +87,19 @@ public record MemoryBudget(long heapBytes, int memberCount) {
    */
   public boolean canAddStandby(ReplicaState state, ReservationRecord record, int hopCount) {
     long legBytes = StateSize.STANDBY_LEG_BYTES + StateSize.HOP_BYTES * hopCount;
-    return record.demand().getDirectionCount() * legBytes <= computeFreeBytes(state);
+    ReservationRecord stored = state.getRecord(record.slot());
+    long excludedBytes =
+        stored != null && stored.demand().isProtected() ? computeFurtherLegBytes(state) : 0;
+    return record.demand().getDirectionCount() * legBytes <= computeFreeBytes(state) + excludedBytes;
+  }
+
+  /**
+   * Returns the bytes that limit only new reservations and new protection. Release 0.4.0 admitted
+   * states without them, which must still be restored. They are rules, so an owner that lacks the
+   * room loads its tables in turn.
+   */
+  private long computeFurtherLegBytes(ReplicaState state) {
+    return computeLocalBytes(state.store.size.getFurtherLegBytes(), /* replicatedBytes= */ 0);
   }
 
   /** Returns whether a path may get segments. They never take the room of longer paths. */

@@ -43,6 +43,7 @@ public final class StateSize {
   private long heapBytes;
   private long recordRuleBytes;
   private long overlapBytes;
+  private long furtherLegBytes;
   private long sharedHopCount;
   private long perHopRuleCount;
   private long[] ingressBytesBySwitch = LongArrays.EMPTY_ARRAY;
@@ -66,6 +67,7 @@ public final class StateSize {
     copy.heapBytes = heapBytes;
     copy.recordRuleBytes = recordRuleBytes;
     copy.overlapBytes = overlapBytes;
+    copy.furtherLegBytes = furtherLegBytes;
     copy.sharedHopCount = sharedHopCount;
     copy.perHopRuleCount = perHopRuleCount;
     copy.ingressBytesBySwitch = ingressBytesBySwitch.clone();
@@ -114,6 +116,11 @@ public final class StateSize {
   /** Returns the part of {@link #getHeapBytes} for the paths besides each leg's longest. */
   long getOverlapBytes() {
     return overlapBytes;
+  }
+
+  /** Returns the part of {@link #getHeapBytes} for the ingresses of reverse and standby legs. */
+  long getFurtherLegBytes() {
+    return furtherLegBytes;
   }
 
   /** Returns the size of the ingress rules of one switch. */
@@ -172,6 +179,7 @@ public final class StateSize {
     }
     heapBytes += sign * legBytes;
     recordRuleBytes += sign * legBytes;
+    furtherLegBytes += sign * legBytes;
   }
 
   private void countIngress(int switchIndex, long addedBytes) {
