@@ -5,7 +5,7 @@
 **Cause,** by reading. The client ends a stream that leaves an empty batch unanswered for 1.75 s while its probes succeed, since a proxy may have sent it to a paused controller. But a controller that is short of memory stops reading
 a stream with 64 calls in progress, and those may all wait for a slow switch. The empty batch is then not read either. [Cheaper probes](../overloaded-leader.md) may have made this more likely.
 
-**Fix.** With 64 or more calls outstanding, the client waits 5.5 s. A live controller answers a call within 5 s.
+**First fix.** With 64 or more calls outstanding, the client waited 5.5 s. A live controller answers a call within 5 s. [Heartbeats](OUTAGE-906-busy-client-stays-on-paused-controller.md) have replaced that.
 
 **Test.** `streamThatIsBlockedByItsOwnCallsStays`, in the client's tests. `OverloadTest` fails too rarely to confirm the cause.
 

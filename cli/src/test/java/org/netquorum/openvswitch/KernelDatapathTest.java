@@ -1,7 +1,6 @@
 package org.netquorum.openvswitch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 import static org.netquorum.openvswitch.DiamondNetwork.H3_ADDRESS;
 import static org.netquorum.openvswitch.DiamondNetwork.H3_PORT;
 import static org.netquorum.openvswitch.DiamondNetwork.H4_PORT;
@@ -23,14 +22,15 @@ class KernelDatapathTest extends IsolationContract {
     super(Datapath.KERNEL);
   }
 
+  /** The expected failure of MINOR-120. */
   @Test
-  void ethernetServiceDeliversAnUnsegmentedPacket() {
+  void ethernetServiceLosesAnUnsegmentedPacket() {
     reserveService(
         createRequest("port", 30),
         Match.newBuilder().setInPort(H4_PORT).setEgressPort(H3_PORT).build());
     assertEquals(4, countDeliveredSegments());
     changeNetwork("h4", "ethtool -K eth0 tx on", "ethtool -K eth0 tx off");
-    expectFailure("MINOR-120", "but was: <0>", () -> assertEquals(4, countDeliveredSegments()));
+    assertEquals(0, countDeliveredSegments(), "unexpected pass of known issue MINOR-120");
   }
 
   /** Sends one UDP packet of four segments (socket option 103) to a closed port of h3. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallHeartbeats;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.FenceToken;
@@ -58,12 +59,6 @@ final class CallMultiplexer {
   private static final int PING_CHECK_COUNT = 3;
 
   private static final int UNRESPONSIVE_CHECK_COUNT = 7;
-
-  /** With this many calls in progress, a controller that is short of memory stops reading. */
-  private static final int BLOCKING_CALL_COUNT = 64;
-
-  /** Exceeds the 5 s in which a controller answers one of the calls that block its stream. */
-  private static final int BLOCKED_UNRESPONSIVE_CHECK_COUNT = 22;
 
   private static final int UNKNOWN_API_VERSION = -1;
 
@@ -182,10 +177,7 @@ final class CallMultiplexer {
   /** Ends a stream that leaves an empty batch unanswered. Call it when a probe was answered. */
   void cancelUnresponsiveStream() {
     eventLoop.execute(() -> {
-      boolean mayBeBlocked = transmittedCalls.size() >= BLOCKING_CALL_COUNT;
-      int maxCheckCount =
-          mayBeBlocked ? BLOCKED_UNRESPONSIVE_CHECK_COUNT : UNRESPONSIVE_CHECK_COUNT;
-      if (stream != null && silentCheckCount >= maxCheckCount) {
+      if (stream != null && silentCheckCount >= UNRESPONSIVE_CHECK_COUNT) {
         stream.cancel("the controller is unresponsive", null);
       }
     });
@@ -236,7 +228,9 @@ final class CallMultiplexer {
               CallServiceGrpc.getMultiplexCallsMethod(),
               CallOptions.DEFAULT.withExecutor(eventLoop));
       awaitedAcknowledgements.add(lastCallId); // The first message has only a fence.
-      stream.start(new StreamListener(), new Metadata());
+      Metadata headers = new Metadata();
+      headers.put(CallHeartbeats.HEADER, "true");
+      stream.start(new StreamListener(), headers);
       stream.request(Integer.MAX_VALUE);
     }
     if (stream != null && hasCurrentFence && issuesFences && needsApiVersion) {
@@ -368,6 +362,9 @@ final class CallMultiplexer {
     @Override
     public void onMessage(ResultBatch batch) {
       silentCheckCount = 0;
+      if (batch.getHeartbeat()) {
+        return;
+      }
       if (batch.getResultsCount() > 0) {
         isUnready = batch.getUnready();
       }

@@ -21,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,12 +90,28 @@ class ClientFailoverTest {
     List<FakeCallStream> streams = openCallStream();
     FakeCallStream stream = streams.getFirst();
     stream.state = FakeCallStream.State.PAUSED;
-    controller.probes.drainPermits();
-    for (int count = 0; count < 100; count++) {
-      var _ = client.getReservationAsync(READ);
+    startReads(100);
+    for (int count = 0; count < 40; count++) {
+      stream.sendHeartbeat();
+      Thread.sleep(100);
     }
-    assertTrue(controller.probes.tryAcquire(3, 20, TimeUnit.SECONDS));
     assertEquals(List.of(stream), streams);
+  }
+
+  /** OUTAGE-906. A silent stream causes about one probe per second. */
+  @Test
+  void manyCallsLeaveAPausedStreamAsSoonAsOneCallDoes() {
+    List<FakeCallStream> streams = openCallStream();
+    streams.getFirst().state = FakeCallStream.State.PAUSED;
+    controller.probes.drainPermits();
+    startReads(100).forEach(CompletableFuture::join);
+    assertTrue(streams.size() > 1);
+    int probeCount = controller.probes.availablePermits();
+    assertTrue(probeCount <= 4, probeCount + " probes");
+  }
+
+  private List<CompletableFuture<Reservation>> startReads(int count) {
+    return Stream.generate(() -> client.getReservationAsync(READ)).limit(count).toList();
   }
 
   @Test

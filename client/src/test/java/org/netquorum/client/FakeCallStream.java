@@ -7,6 +7,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallHeartbeats;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.FenceToken;
 import org.netquorum.api.Reason;
@@ -66,6 +67,10 @@ final class FakeCallStream implements StreamObserver<CallBatch> {
       result.setReservation(Reservation.getDefaultInstance());
     }
     sendBatch(ResultBatch.newBuilder().addResults(result).setUnready(state == State.UNREADY));
+  }
+
+  synchronized void sendHeartbeat() {
+    results.onNext(CallHeartbeats.MESSAGE);
   }
 
   private synchronized void sendBatch(ResultBatch.Builder batch) {

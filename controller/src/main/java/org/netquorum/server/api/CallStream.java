@@ -12,11 +12,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
+import org.netquorum.api.CallHeartbeats;
 import org.netquorum.api.CallResult;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.Reason;
@@ -52,7 +54,8 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
   private final Authorizer.Caller caller;
   private final CallFences fences;
   private final BooleanSupplier isReady;
-  private final Executor eventLoop;
+  private final ScheduledExecutorService eventLoop;
+  private final boolean sendsHeartbeats;
   private final ApiCall apiCall = ApiCall.getCurrent();
   private final Long2ObjectOpenHashMap<LocalCall<?, ?>> callsById = new Long2ObjectOpenHashMap<>();
   private ResultBatch.Builder results = ResultBatch.newBuilder();
@@ -69,6 +72,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
   private long sheddingEndNanos = ProcessClock.getNanos();
 
   private boolean batchRequested = true;
+  private boolean isHeartbeatScheduled;
   private boolean halfClosed;
   private boolean closed;
 
@@ -78,7 +82,9 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
       Authorizer.Caller caller,
       CallFences fences,
       BooleanSupplier isReady,
-      Executor eventLoop) {
+      ScheduledExecutorService eventLoop,
+      boolean sendsHeartbeats) {
+    this.sendsHeartbeats = sendsHeartbeats;
     this.isReady = isReady;
     this.fences = fences;
     this.stream = stream;
@@ -118,7 +124,8 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
               authorizer.getCaller(headers),
               fences,
               isReady,
-              ServiceRequestContext.current().eventLoop().withoutContext());
+              ServiceRequestContext.current().eventLoop().withoutContext(),
+ headers.containsKey(CallHeartbeats.HEADER));
         });
   }
 
@@ -264,6 +271,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
     LocalCall<Q, R> call =
         LocalCall.start(eventLoop, method, request, Strings.emptyToNull(envelope.getFence()));
     callsById.put(callId, call);
+    scheduleHeartbeat();
     long callBytes = CALL_BYTES + envelope.getSerializedSize();
     apiCall.addBytes(callBytes);
     call.getResult()
@@ -281,6 +289,26 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
           }
           addResult(result.setCallId(callId).build());
         });
+  }
+
+  /** A stream that is not being read answers no empty batch, and would look like a paused one. */
+  private void scheduleHeartbeat() {
+    if (sendsHeartbeats && !isHeartbeatScheduled) {
+      isHeartbeatScheduled = true;
+      var _ =
+          eventLoop.schedule(
+              this::sendHeartbeat, CallHeartbeats.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sendHeartbeat() {
+    isHeartbeatScheduled = false;
+    if (!closed && !callsById.isEmpty()) {
+      scheduleHeartbeat();
+      if (stream.isReady()) {
+        stream.sendMessage(CallHeartbeats.MESSAGE);
+      }
+    }
   }
 
   private static CallResult.Builder createFailure(ApiException error) {

@@ -1,10 +1,13 @@
 package org.netquorum.server.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.grpc.Context;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Call;
 import org.netquorum.api.CallBatch;
+import org.netquorum.api.CallHeartbeats;
 import org.netquorum.api.CallServiceGrpc;
 import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Reason;
@@ -77,6 +81,29 @@ class CallStreamLimitsTest {
     var unary =
         ReservationServiceGrpc.newBlockingV2Stub(channel).withDeadlineAfter(30, TimeUnit.SECONDS);
     assertEquals("r", unary.getReservation(createCall(0, "r").getGetReservation()).getId());
+  }
+
+  @Test
+  void streamThatIsNotReadGetsHeartbeatsOnlyOnRequest() throws Exception {
+    stream.write(CallBatch.newBuilder().addCalls(createCall(1, "hang")).build());
+    services.hangingCalls.take();
+    var headers = new Metadata();
+    headers.put(CallHeartbeats.HEADER, "true");
+    BlockingClientCall<CallBatch, ResultBatch> blocked =
+        CallServiceGrpc.newBlockingV2Stub(channel)
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+            .multiplexCalls();
+    assertFalse(blocked.read().getHeartbeat());
+    CallBatch.Builder batch = CallBatch.newBuilder();
+    for (int callId = 0; callId <= ApiServer.MAX_CALLS_PER_CONNECTION; callId++) {
+      batch.addCalls(createCall(callId, "hang"));
+    }
+    blocked.write(batch.build());
+    blocked.write(CallBatch.getDefaultInstance());
+    for (int count = 0; count < 3; count++) {
+      assertEquals(CallHeartbeats.MESSAGE, blocked.read());
+    }
+    assertThrows(TimeoutException.class, () -> stream.read(100, TimeUnit.MILLISECONDS));
   }
 
   @Test
