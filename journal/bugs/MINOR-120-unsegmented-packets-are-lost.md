@@ -4,4 +4,4 @@
 
 **Fix.** Not attempted. A second encapsulation might align the headers, for 14 more bytes on every link.
 
-**Test.** The expected failure `KernelDatapathTest.ethernetServiceLosesAnUnsegmentedPacket` sends one UDP packet of four segments, with and without the host's offload.
+**Test.** The expected failure `KernelDatapathTest.ethernetServiceLosesAnUnsegmentedPacket` sends a UDP packet of one segment, which arrives, and one of four.

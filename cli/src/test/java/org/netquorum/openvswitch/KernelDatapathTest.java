@@ -28,26 +28,24 @@ class KernelDatapathTest extends IsolationContract {
     reserveService(
         createRequest("port", 30),
         Match.newBuilder().setInPort(H4_PORT).setEgressPort(H3_PORT).build());
-    assertEquals(4, countDeliveredSegments());
     changeNetwork("h4", "ethtool -K eth0 tx on", "ethtool -K eth0 tx off");
-    assertEquals(0, countDeliveredSegments(), "unexpected pass of known issue MINOR-120");
+    assertEquals(1, countDeliveredSegments(1));
+    assertEquals(0, countDeliveredSegments(4), "unexpected pass of known issue MINOR-120");
   }
 
-  /** Sends one UDP packet of four segments (socket option 103) to a closed port of h3. */
-  private int countDeliveredSegments() {
+  /** Sends one UDP packet with a segment size (socket option 103) to a closed port of h3. */
+  private int countDeliveredSegments(int segmentCount) {
     String readCounter = "awk '/^Udp: [0-9]/ { print $3 }' /proc/net/snmp";
     int initialCount = Integer.parseInt(testbed.runScript("h3", readCounter).strip());
     testbed.runScript(
         "h4",
         """
-        ping -c 1 -w 60 %s
-        python3 -c 'import socket
+        ping -c 1 -w 60 %s && python3 -c 'import socket
         sender = socket.socket(type=socket.SOCK_DGRAM)
         sender.setsockopt(socket.SOL_UDP, 103, 200)
-        sender.sendto(bytes(800), ("%1$s", 9))'
-        ping -c 1 -w 60 %1$s
+        sender.sendto(bytes(%d), ("%1$s", 9))' && ping -c 1 -w 60 %1$s
         """
-            .formatted(H3_ADDRESS));
+            .formatted(H3_ADDRESS, 200 * segmentCount));
     return Integer.parseInt(testbed.runScript("h3", readCounter).strip()) - initialCount;
   }
 

@@ -20,7 +20,14 @@ class UpgradedStateLimitTest {
 
   private final ScriptedCluster cluster =
       new ScriptedCluster(
-          "a b 100 1", "a c 100 1", "c b 100 1", "a d 100 1", "d e 100 1", "e b 100 1", "x y 9000 1", "x y 9000 2");
+          "a b 100 1",
+          "a c 100 1",
+          "c b 100 1",
+          "a d 100 1",
+          "d e 100 1",
+          "e b 100 1",
+          "x y 9000 1",
+          "x y 9000 2");
 
   @Test
   void stateThatOnlyItsFurtherLegsOverfillIsRestoredAndProtected() {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,8 +17,6 @@ import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
 import org.netquorum.model.DemandEdit;
 import org.netquorum.model.DemandOptions;
-import org.netquorum.reservation.ReservationView;
-import java.util.Optional;
 import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.ReservationRecord;
@@ -353,10 +352,26 @@ class WriteScenariosTest {
     cluster.linkStates.current = false;
     var edit = new DemandEdit(null, null, DemandOptions.Protection.STANDBY, null, null, false);
     CompletableFuture<Optional<ReservationView>> reply = new CompletableFuture<>();
-    cluster.replicas.getFirst().writer.submitWrite(
-        new WriteRequest(
-            Request.Kind.RESIZE, "r", 1, 0, 1, null, 0, 0, true, edit, false, Grant.UNRESTRICTED, () -> false),
-        reply);
+    cluster
+        .replicas
+        .getFirst()
+        .writer
+        .submitWrite(
+            new WriteRequest(
+                Request.Kind.RESIZE,
+                "r",
+                1,
+                0,
+                1,
+                null,
+                0,
+                0,
+                true,
+                edit,
+                false,
+                Grant.UNRESTRICTED,
+                () -> false),
+            reply);
     cluster.advanceMillis(100);
     assertFalse(reply.isDone());
     cluster.linkStates.current = true;

@@ -42,7 +42,8 @@ final class FreshViewWaits {
    *   <li>{@code timeoutNanos} have passed.
    * </ul>
    *
-   * @param links a path that lacks only a fresh view, or null if none is known. That of a service within one switch is empty.
+   * @param links a path that lacks only a fresh view, or null if none is known. That of a service
+   *     within one switch is empty.
    */
   void addWait(
       Demand demand,

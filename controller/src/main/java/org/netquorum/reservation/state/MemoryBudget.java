@@ -78,7 +78,8 @@ public record MemoryBudget(long heapBytes, int memberCount) {
             || state.store.size.getOverlapBytes() + pathBytes <= getShareBytes())) {
       return true;
     }
-    return computeUsedBytes(state) - computeFurtherLegBytes(state) + pathBytes <= PATH_SHARE_COUNT * getShareBytes();
+    return computeUsedBytes(state) - computeFurtherLegBytes(state) + pathBytes
+        <= PATH_SHARE_COUNT * getShareBytes();
   }
 
   /**
@@ -90,7 +91,8 @@ public record MemoryBudget(long heapBytes, int memberCount) {
     ReservationRecord stored = state.getRecord(record.slot());
     long excludedBytes =
         stored != null && stored.demand().isProtected() ? computeFurtherLegBytes(state) : 0;
-    return record.demand().getDirectionCount() * legBytes <= computeFreeBytes(state) + excludedBytes;
+    return record.demand().getDirectionCount() * legBytes
+        <= computeFreeBytes(state) + excludedBytes;
   }
 
   /**

@@ -125,7 +125,7 @@ final class CallStream extends ServerCall.Listener<CallBatchReader> {
               fences,
               isReady,
               ServiceRequestContext.current().eventLoop().withoutContext(),
- headers.containsKey(CallHeartbeats.HEADER));
+              headers.containsKey(CallHeartbeats.HEADER));
         });
   }
 
