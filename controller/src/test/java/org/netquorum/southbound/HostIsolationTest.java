@@ -142,11 +142,14 @@ class HostIsolationTest {
   @Test
   void standardSwitchKeepsTheReservationsOfAPortWhileItsRestrictionChanges() {
     reservePortless(/* isLabeled= */ false);
-    // The longer prefix of each match overlaps all earlier ones.
-    int matchCount = 6;
+    // Nested prefixes, whose lengths are far enough apart that no hash order sorts them.
+    int matchCount = 8;
     for (int index = 0; index < matchCount; index++) {
       fixture.reserve(
-          new TrafficMatch(RESTRICTED_PORT, 0, 0, 0, 0x0b000000, 8 + index, 30 + index), 1, 0, 1);
+          new TrafficMatch(RESTRICTED_PORT, 0, 0, 0, 0x0b000000, 8 + 3 * index, 30 + index),
+          1,
+          0,
+          1);
     }
     fixture.events.runFor(2000);
     source.commandListener =
@@ -154,7 +157,7 @@ class HostIsolationTest {
           for (int index = 0; index < matchCount; index++) {
             assertEquals(
                 "switch 1 port " + (30 + index),
-                traceIpv4Packet(0, RESTRICTED_PORT, 0x0b000000 | (0x800000 >> index)));
+                traceIpv4Packet(0, RESTRICTED_PORT, 0x0b000000 | (0x800000 >> (3 * index))));
           }
         };
     List<FlowRule> usualRules = source.listRules();
