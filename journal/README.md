@@ -196,6 +196,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [package-structure](package-structure.md): how the import cycles were broken, and a table of old and new internal names.
 - [consensus-simulation](consensus-simulation.md): each seed runs the production log under a random subset of faults.
 - [controller-simulation](controller-simulation.md): simulating whole controllers finds the errors between packages and threads.
+- [maintenance-simulation](maintenance-simulation.md): a brute-force search judges the paths after drains, edits and preemptions.
 - [simulator-assumptions](simulator-assumptions.md): failing seeds in which the simulator was wrong.
 - [membership-model](membership-model.md): Spin finds the fork that old disks cause after a membership change.
 - [history-checking](history-checking.md): recording 40,000 requests per second, and checking them in seconds.

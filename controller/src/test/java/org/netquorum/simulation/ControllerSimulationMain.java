@@ -1,12 +1,15 @@
 package org.netquorum.simulation;
 
 import com.google.common.base.Throwables;
+import java.io.PrintStream;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.netquorum.api.Reason;
 import org.netquorum.consensus.simulation.InvariantViolation;
@@ -16,13 +19,22 @@ public final class ControllerSimulationMain {
   private ControllerSimulationMain() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("--maintenance")) {
+      runSeeds(MaintenanceSimulation::runSeed, Arrays.copyOfRange(arguments, 1, arguments.length));
+    } else {
+      runSeeds(ControllerSimulation::runSeed, arguments);
+    }
+  }
+
+  private static void runSeeds(
+      BiFunction<Long, PrintStream, ControllerSimulation.Result> simulation, String[] arguments) {
     if (arguments.length == 1) {
-      System.out.println(ControllerSimulation.runSeed(Long.parseLong(arguments[0]), System.out));
+      System.out.println(simulation.apply(Long.parseLong(arguments[0]), System.out));
       System.exit(0);
     }
     if (arguments.length != 3) {
       System.err.println(
-          "usage: ControllerSimulationMain SEED | FIRST_SEED SEED_COUNT THREAD_COUNT");
+          "usage: ControllerSimulationMain [--maintenance] (SEED | FIRST_SEED SEED_COUNT THREAD_COUNT)");
       System.exit(2);
     }
     Map<Reason, Integer> callCounts = new ConcurrentSkipListMap<>();
@@ -34,7 +46,8 @@ public final class ControllerSimulationMain {
           .forEach(seed ->
               threads.execute(() -> {
                 try {
-                  ControllerSimulation.runSeed(seed)
+                  simulation
+                      .apply(seed, null)
                       .callCounts()
                       .forEach((reason, count) -> callCounts.merge(reason, count, Integer::sum));
                   passedCount.incrementAndGet();
