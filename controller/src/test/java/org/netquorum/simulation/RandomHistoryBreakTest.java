@@ -111,7 +111,7 @@ class RandomHistoryBreakTest extends ThreeRouteFixture {
     for (int count = 0; count < writeCount; count++) {
       List<String> ids = List.copyOf(reservationsById.keySet());
       int kind = ids.isEmpty() ? 0 : random.nextInt(4);
-      long bandwidthMbps = 1 + random.nextInt(random.nextBoolean() ? 50 : 700);
+      long bandwidthMbps = 1L + random.nextInt(random.nextBoolean() ? 50 : 700);
       if (kind < 2) {
         int source = random.nextInt(SWITCH_COUNT);
         int destination = (source + random.nextInt(1, SWITCH_COUNT)) % SWITCH_COUNT;
