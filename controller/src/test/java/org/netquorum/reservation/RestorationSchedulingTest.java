@@ -242,6 +242,30 @@ class RestorationSchedulingTest {
     assertEquals(30, cluster.getBookedMbps(1));
   }
 
+  /** OUTAGE-908. The victim r0 never confirms, so the winner r1 stays broken. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingWinnerDelaysLowerPrioritiesOnlyBriefly(boolean hasReleases) {
+    cluster = new ScriptedCluster("a b 100 1", "a b 100 2", "c d 9000 1", "c d 9000 2");
+    cluster.leaderRepairs = true;
+    reservePaths(1, "ab", 100, 7);
+    reservePaths(1, "ab", 100, 0);
+    reservePaths(100, "cd", 1, 4);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(50);
+    cluster.setLinkState(2, LinkState.DOWN);
+    for (int index = 0; index < 20; index++) {
+      if (hasReleases) {
+        cluster.release("r" + (2 + index));
+      }
+      cluster.advanceMillis(50);
+    }
+    for (int index = 22; index < 102; index++) {
+      assertEquals(2 * 3, cluster.getState().findRecord("r" + index).getFirstLink(), "r" + index);
+    }
+  }
+
   /** 30 reservations are down, since link 1 is full with r0 and r1. */
   private void createFullDetour(int downPriority) {
     cluster = new ScriptedCluster("a b 9000 1", "a b 100 2", "x y 9000 1");

@@ -190,6 +190,12 @@ final class PreemptionPlanner {
   Consumer<ReservationRecord> createEvictor(MemoryBudget budget, VictimSelector selector) {
     BooleanSupplier isExhausted = SearchBudget.createSwitchBudget(DETOUR_SEARCH_SWITCH_COUNT);
     return victim -> {
+      // A further detour could be refused too. Restoration finds one once the link is free.
+      if (!victim.isPathConfirmed(/* isStandby= */ false)
+          && victimIndex.hasRefusedMove(Objects.requireNonNull(state.viewRecord(victim.slot())))) {
+        log.getWriter().addMarkDown(victim.slot(), DownReason.PREEMPTED);
+        return;
+      }
       Route detour = selector.findRemainingPath(victim, search);
       if (detour == null && !isExhausted.getAsBoolean()) {
         detour = SearchBudget.runWithinBudget(isExhausted, () -> findDetour(victim, selector));

@@ -56,12 +56,26 @@ final class VictimIndex {
   }
 
   private LinkVictims readVictims(int link) {
-    var victims = new LinkVictims(link, inventory, isResponsive);
+    var victims = new LinkVictims(link, inventory, isResponsive, this::isOverbooked);
     state
         .getIndex()
         .forEachOnLink(
             link, slot -> victims.addRecord(Objects.requireNonNull(state.viewRecord(slot)), 1));
     return victims;
+  }
+
+  /** See {@link LinkVictims#hasRefusedMove}. */
+  boolean hasRefusedMove(EncodedRecord record) {
+    return LinkVictims.hasRefusedMove(record, state.getInventory(), this::isOverbooked);
+  }
+
+  /** See {@link LinkVictims#reservesLink}. */
+  boolean reservesLink(EncodedRecord record, int link) {
+    return LinkVictims.reservesLink(record, link, state.getInventory(), this::isOverbooked);
+  }
+
+  private boolean isOverbooked(int switchIndex) {
+    return state.getBookings().isOverbooked(switchIndex);
   }
 
   private void removeOldestLinks(int[] retainedLinks) {

@@ -121,7 +121,7 @@ final class VictimSelector {
 
   private IntList listShortLinks(EncodedRecord record) {
     return IntArrayList.toList(
-        missingMbps.keySet().intStream().filter(link -> LinkVictims.reservesLink(record, link)));
+        missingMbps.keySet().intStream().filter(link -> index.reservesLink(record, link)));
   }
 
   int[] listVictimSlots() {

@@ -22,7 +22,10 @@ final class PriorityBarrier {
   private final LongSupplier nanoClock;
   private final LongSupplier progressTimeoutNanos;
 
-  /** The last time at which a pending record was restored, or none was pending. */
+  /**
+   * The last time at which a record of the highest pending priority was restored, or none was
+   * pending.
+   */
   private long progressNanos;
 
   private boolean isOpen = true;
@@ -52,8 +55,14 @@ final class PriorityBarrier {
     if (!containsSlot(slot) || isBroken.test(slot)) {
       return false;
     }
+    if (pendingSlots.stream()
+        .filter(slots -> !slots.isEmpty())
+        .findFirst()
+        .orElseThrow()
+        .get(slot)) {
+      progressNanos = nanoClock.getAsLong();
+    }
     pendingSlots.forEach(slots -> slots.clear(slot));
-    progressNanos = nanoClock.getAsLong();
     return true;
   }
 

@@ -1,0 +1,14 @@
+# OUTAGE-907: a victim whose detour was refused kept priority 0 down for good
+
+**Found by** an independent model tester of the limits. It was a regression, and never released.
+
+**How it showed.** The detours of a victim crossed full tables that the inventory did not declare. It stayed `COMMITTED` on the last one, and kept sending on the winner's link. Priority 0 stayed `DOWN`; 0.4.0 recovered after 19 s.
+
+**Cause.** A selection counted every earlier path as bandwidth that a confirmation would free, so each new hold selected nobody and waited. The victim could not return either, since holds followed each other without a gap.
+
+**Fix.** An earlier path whose successor crosses an overbooked switch counts as reserved, at its priority. It is then a victim like any other, and is marked `DOWN` without a further detour. A higher or equal priority in that state makes the winner search elsewhere.
+That also covers a move that got stuck without any preemption.
+
+**Test.** `StuckVictimTest`.
+
+**Cost.** The first hold still waits its 6 s. A preemption decodes each record that has a move in progress on its link once more.
