@@ -209,6 +209,7 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [switch-test-finds](switch-test-finds.md): what real packets showed about the reconciler and upgrades.
 - [operator-interfaces-test](operator-interfaces-test.md): an independent test of tenants, simulations and the web page.
 - [upgrade-and-late-feed-tests](upgrade-and-late-feed-tests.md): independent tests of rolling upgrades, late feeds and shared watches, which found OUTAGE-440 and OUTAGE-441.
+- [strict-reproductions](strict-reproductions.md): strict forms of six earlier scripts, each shown to detect its bug.
 - [reproductions-0.4.0](reproductions-0.4.0.md): the 143 scripts of earlier bugs on the release candidate, with a verdict for each that did not pass.
 - [revalidation-fault-trials](revalidation-fault-trials.md): the evidence of revalidation under faults, with real packets.
 - [emulator](emulator.md): one thread serves thousands of switches, no more permissively than Open vSwitch.

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.netquorum.api.ApiException;
+import org.netquorum.api.CallHeartbeats;
 import org.netquorum.api.FailureImpact;
 import org.netquorum.api.FailureScenario;
 import org.netquorum.api.GetReservationRequest;
@@ -90,10 +91,10 @@ class ClientFailoverTest {
     List<FakeCallStream> streams = openCallStream();
     FakeCallStream stream = streams.getFirst();
     stream.state = FakeCallStream.State.PAUSED;
+    controller.probes.drainPermits();
     startReads(100);
-    for (int count = 0; count < 40; count++) {
+    while (!controller.probes.tryAcquire(3, CallHeartbeats.PERIOD_MILLIS, TimeUnit.MILLISECONDS)) {
       stream.sendHeartbeat();
-      Thread.sleep(100);
     }
     assertEquals(List.of(stream), streams);
   }
