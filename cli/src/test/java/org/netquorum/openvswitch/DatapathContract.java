@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,7 +37,6 @@ import org.netquorum.api.MoveForeignRulesRequest;
 import org.netquorum.api.Node;
 import org.netquorum.api.Reason;
 import org.netquorum.api.ReleaseRequest;
-import org.netquorum.api.ReleaseResponse;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationFault;
 import org.netquorum.api.ReservationState;
@@ -429,10 +429,9 @@ abstract class DatapathContract {
         fillFlowCache(flowCount);
       }
       long startNanos = System.nanoTime();
-      // On the kernel's emulated processor, two rounds can outlast the wait of one call.
       ReserveRequest request =
           createRequest("cached", 1).setMatch(TO_H2.toBuilder().setVlan(vlan)).build();
-      waitUntil(() -> client.reserve(request).getState(), ReservationState.INSTALLED::equals);
+      assertConfirmed(() -> client.reserve(request).getState() == ReservationState.INSTALLED);
       installationMillis.add((System.nanoTime() - startNanos) / 1_000_000);
       assertDelivered("h2", frame);
       if (isPurged) {
@@ -440,7 +439,7 @@ abstract class DatapathContract {
       }
       ReleaseRequest release =
           ReleaseRequest.newBuilder().setId("cached").setRequestId(vlan).build();
-      waitUntil(() -> client.release(release), ReleaseResponse::getConfirmed);
+      assertConfirmed(() -> client.release(release).getConfirmed());
       assertDropped(frame);
     }
     if (isPurged) {
@@ -454,6 +453,15 @@ abstract class DatapathContract {
     assertTrue(network.countCachedFlows("s1") >= flowCount, "the cache has lost flows");
     System.out.printf(
         "INSTALLED with %d cached flows after %s ms%n", flowCount, installationMillis);
+  }
+
+  /** On the kernel's emulated processor, two rounds can outlast the wait of one call. */
+  private void assertConfirmed(Callable<Boolean> write) throws Exception {
+    if (datapath == Datapath.KERNEL) {
+      waitUntil(write, Boolean.TRUE::equals);
+    } else {
+      assertTrue(write.call(), "the first reply is not confirmed");
+    }
   }
 
   private void fillFlowCache(int flowCount) {

@@ -10,6 +10,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import com.google.protobuf.ByteString;
+import java.io.InputStream;
+import org.netquorum.reservation.wire.SnapshotHeader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -235,13 +238,10 @@ public final class ControllerHost {
   }
 
   /** Does what {@code netquorum init} does, which takes simulated time. */
-  void initializeDisk(List<Member> founders) {
-    initializeDisk(
-        founders, VersionRange.SUPPORTED.max(), new ReservationStateMachine(id).captureSnapshot());
-  }
-
-  /** The header of {@code reservations} must state {@code clusterVersion}. */
-  void initializeDisk(List<Member> founders, int clusterVersion, Snapshot reservations) {
+  void initializeDisk(List<Member> founders, int clusterVersion) {
+    Snapshot current = new ReservationStateMachine(id).captureSnapshot();
+    Snapshot reservations =
+        clusterVersion == VersionRange.FIRST_VERSION ? removeClusterVersion(current) : current;
     Boot initializer = new Boot();
     ClusterBootstrap.storeFirstSnapshot(
         initializer.openLogStorage(initializer.apiThread),
@@ -253,6 +253,17 @@ public final class ControllerHost {
             reservations, OwnershipStateMachine.createEmptySnapshot(0, MeterIds.DEFAULT_FIRST_ID)),
         initializer.process::kill);
     waitUntilInitialized(initializer);
+  }
+
+  /** Release 0.4.0 wrote no version into the header. */
+  private static Snapshot removeClusterVersion(Snapshot reservations) {
+    return output -> {
+      ByteString.Output encoded = ByteString.newOutput();
+      reservations.writeTo(encoded);
+      InputStream input = encoded.toByteString().newInput();
+      SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearClusterVersion().build().writeDelimitedTo(output);
+      input.transferTo(output);
+    };
   }
 
   private void waitUntilInitialized(Boot initializer) {

@@ -26,6 +26,7 @@ import org.netquorum.model.EventQueue;
 import org.netquorum.model.FlowCacheLag;
 import org.netquorum.model.RecordChange;
 import org.netquorum.model.ReservationTable;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.simulation.checker.BookedForwarding;
 import org.netquorum.simulation.checker.BoundedViews;
@@ -92,12 +93,16 @@ public final class ControllerSimulation {
       RequestLimits requestLimits,
       boolean hasSwitchLimits,
       int linkLabelCount) {
+    this(seed, traceOutput, requestLimits, hasSwitchLimits, linkLabelCount, VersionRange.SUPPORTED.max());
+  }
+
+  private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits, boolean hasSwitchLimits, int linkLabelCount, int clusterVersion) {
     random = new SplittableRandom(seed).split();
     deployment =
         new SimulatedDeployment(
             drawSettings(
                 random, selectFlowCacheLag(seed), requestLimits, hasSwitchLimits, linkLabelCount),
-            random);
+            random, clusterVersion);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     bookedForwarding = new BookedForwarding(deployment);
@@ -132,6 +137,14 @@ public final class ControllerSimulation {
   static Result runSeed(long seed, PrintStream traceOutput) {
     ControllerSimulation simulation = new ControllerSimulation(seed, traceOutput);
     return simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+  }
+
+  /** Runs a cluster whose upgrade is not finalized, and returns its final cluster version. */
+  static int runSeedAtFirstVersion(long seed) {
+    var simulation = new ControllerSimulation(seed, null, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false, MAX_LINK_LABEL_COUNT, VersionRange.FIRST_VERSION);
+    simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
+    int leaderId = simulation.deployment.findLeader().orElseThrow().getId();
+    return simulation.deployment.readStatus(leaderId).getClusterVersion();
   }
 
   static Result runSeedWithRequestLimits(long seed, RequestLimits requestLimits) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.api.Reservation;
+import org.netquorum.model.VersionRange;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.ControllerMessage;
@@ -39,6 +40,12 @@ class ControllerSimulationTest {
   @MethodSource("listSeeds")
   void faultsBreakNoPromiseAndTheClusterConverges(long seed) {
     assertDoesNotThrow(() -> ControllerSimulation.runSeed(seed));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 17, 18})
+  void faultsBeforeTheFinalizationOfAnUpgradeBreakNoPromise(long seed) {
+    assertEquals(VersionRange.FIRST_VERSION, ControllerSimulation.runSeedAtFirstVersion(seed));
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -19,6 +19,7 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
+import org.netquorum.model.VersionRange;
 import org.netquorum.model.Grant;
 import org.netquorum.server.api.SimulatedApiConnection;
 
@@ -54,6 +55,10 @@ public final class SimulatedDeployment {
   private long trafficHash;
 
   public SimulatedDeployment(DeploymentSettings settings, RandomGenerator random) {
+    this(settings, random, VersionRange.SUPPORTED.max());
+  }
+
+  SimulatedDeployment(DeploymentSettings settings, RandomGenerator random, int clusterVersion) {
     this.settings = settings;
     this.random = random;
     network = new ControlNetwork(events, random, settings);
@@ -61,7 +66,7 @@ public final class SimulatedDeployment {
     for (int id = 1; id <= settings.getControllerCount(); id++) {
       hosts.add(new ControllerHost(this, id));
       if (id <= settings.memberCount()) {
-        getHost(id).initializeDisk(settings.createMembers(settings.memberCount()));
+        getHost(id).initializeDisk(settings.createMembers(settings.memberCount()), clusterVersion);
       }
       getHost(id).takeBackup();
     }

@@ -3,11 +3,8 @@ package org.netquorum.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +20,6 @@ import org.netquorum.api.ReservationState;
 import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.model.VersionRange;
-import org.netquorum.reservation.state.ReservationStateMachine;
-import org.netquorum.reservation.wire.SnapshotHeader;
 
 /**
  * Whole controllers in virtual time. Paths from a to b cross x, the slower y whose links have 100
@@ -91,30 +86,10 @@ abstract class ThreeRouteFixture {
     startCluster(/* seed= */ 1, /* delayOfYMicros= */ 2000);
   }
 
-  void startFirstVersionCluster() throws IOException {
-    ByteString.Output snapshot = ByteString.newOutput();
-    new ReservationStateMachine(1).captureSnapshot().writeTo(snapshot);
-    InputStream input = snapshot.toByteString().newInput();
-    SnapshotHeader header =
-        SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearClusterVersion().build();
-    ByteString body = ByteString.readFrom(input);
-
+  void startFirstVersionCluster() {
     DeploymentSettings settings = DeploymentSettings.create(3, createTopology(2000).build());
-    deployment = new SimulatedDeployment(settings, new SplittableRandom(1));
-    deployment.getHosts().forEach(ControllerHost::cutPower);
-    for (ControllerHost host : deployment.getHosts()) {
-      host.wipeDisk();
-      host.deleteMembershipRecord();
-      host.setRecoveryTime(Instant.parse("2030-01-01T00:01:00Z"));
-      host.initializeDisk(
-          settings.createMembers(3),
-          VersionRange.FIRST_VERSION,
-          output -> {
-            header.writeDelimitedTo(output);
-            body.writeTo(output);
-          });
-    }
-    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment = new SimulatedDeployment(settings, new SplittableRandom(1), VersionRange.FIRST_VERSION);
+    deployment.getHosts().forEach(host -> host.setRecoveryTime(Instant.parse("2030-01-01T00:01:00Z")));
     deployment.loadInventory();
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
       simulatedSwitch.setControllers(MEMBER_IDS);

@@ -105,12 +105,17 @@ public final class TruthfulRefusals implements DeploymentObserver {
           case NO_PATH -> !hasPath(request, isUp);
           case NO_CAPACITY ->
               request.getSource().equals(request.getDestination())
-                  ? mayRefuse.test(dataPlane.getSwitchIndex(request.getSource()))
+                  ? mayBeFull(dataPlane.getSwitchIndex(request.getSource()), request)
                   : hasPath(request, _ -> true) && !hasPath(request, isUp.and(neverFills));
           case INVALID_ARGUMENT -> false;
           default -> true;
         };
     InvariantViolation.check(isTruthful, this, () -> "the network contradicts " + call);
+  }
+
+  /** Ignores the error message, which names the switch in every refusal of a path without links. */
+  private boolean mayBeFull(int switchIndex, ReserveRequest request) {
+    return hasLimit(switchIndex, request) || dataPlane.getSwitch(switchIndex).hasRefusedAsFull();
   }
 
   /** Returns whether the switch declares a limit that may refuse the request. */
