@@ -410,3 +410,34 @@ An independent model tester read these changes, and ran the five tests that it c
 | New in `PeerNetworkTest`: the dials of a dead peer | It uses real time and random backoffs, and counted 18 and 20 dials against its limit of 24. By calculation, exceeding that takes 34 s instead of about 15. It does not show that the other threads follow at once, since its wait of 60 s outlasts their backoff |
 | New in `TopologyWatchTest`: WRONG-39 | It asserts on a message that was already sent, so no fix could make it pass. It only illustrates the issue |
 | New: `PartitionCpuShortageTest` | Repeatable: 319 failed reserves in both runs, where it needs 17 |
+
+## Last review before release 0.4.1
+
+An independent model checker read the changes since 77f92c15 that no review covered, and those since 50de52a9. Nobody else has checked its four changes.
+A verdict comes from reading, unless its row names a run.
+
+| Test | Verdict |
+|---|---|
+| `ControllerHost` | Weaker: new clusters start at version 5, so no random seed ran at version 4, through which every upgrade passes. Five seeds do now. Run: all 63 cases of `ControllerSimulationTest` passed once at version 4. No seed finalizes during faults |
+| `TruthfulRefusals` | Weaker: within one switch, any message that names a switch excused `NO_CAPACITY`, and every shortage does. That switch must now have a limit, or have refused a rule. Run: 70 two-way seeds pass, and one refusal reached that check. On other paths the message still suffices |
+| `SwitchProberTest` | Justified by LOSS-640, but a quarter of the probes could have any size. Both sizes are exact now. Run: it passes |
+| `TimelyAnswers`, `ClientCall` | Justified: 15 s instead of 6 s for a controller's drain is what the client allows, and drains of elements were in no checked workload. Those have no bound, like loads and removals. Abandonment is stricter: it no longer waits for the cancellation |
+| `ReleaseUpgradeTest`, `BrowserFixture` | Stricter: with `CI=true`, a missing release or browser fails. The old case keeps its assertions, and repeats one after the finalization. The log of a full CI run shows both, and no skipped test |
+| `WebPageTest`, `ScriptedLeader`, `SimulatedProcess` | As strict: the page now reloads itself, and the new costs are zero by default |
+| `LostTrafficTest`, `HistoryBreakTest` | Justified: a neighbor now limits the source, so refusals became successes. The cases assert its rate or the meters, and each remainder is an expected failure |
+| `FullTableRecoveryTest`, both `TableLimitTest`s, `HostIsolationTest`, `LinkProbeTest`, `RevalidationEvidenceTest`, `UnknownLabelTest`, `IsolationContract` | Stricter: expected failures became assertions, or moved to what remains |
+| `ClientFailoverTest` | Justified by OUTAGE-906: a blocked stream now stays only with heartbeats, and a new case requires that a silent one is left |
+| `docs/guarantees.md` | No promise was weakened. The exceptions to make before break, and the return to old directories, were in the manual of 0.4.0. The limit at version 4 restricts a new promise, and is WRONG-652 |
+
+The older weakenings:
+
+| Check | State |
+|---|---|
+| The flow cache test's repeated calls | Restored for the userspace datapath: the first reply must be confirmed. Run: it takes 58 to 173 ms, of the nearly 5 s that a call waits. The emulated kernel still repeats |
+| `FinalAudit`, `ViewEncodingTest`, `ClientLimitsTest`, `reusedLabelsBreakNoPromise`, `Liveness`, `SimulatedOperator`, `hasShortenedDetour` | Not restored. The verdicts above hold: no promise depends on the old limits, and the old checks rejected documented behavior |
+| `BandwidthScenarioTest` | Justified: the deleted line was an expected failure. A follower whose downlink is slower than the log must be unready, which another case asserts |
+| The audit's `PathOracle` and `REVISION_MISMATCH` | **Still weaker:** one comparison per batch of returns is skipped, and the evidence for both excuses is the product's own history. The one mismatch remains unexplained. Discarding a trace during a move is justified |
+| `check` | **Still gaps:** any earlier failure of `path` excuses a switchover, and it misses a false protected `NO_PATH` that needs a longer first path, and orphans that continue a standby path |
+| Spin | **Still a gap.** Run: the model refuses to combine a duplicate with resizing or a membership change |
+
+Each known issue has its line in the README. OUTAGE-7, OUTAGE-63 and TEST-2 have no test. Those of WRONG-39, SECURITY-6, SECURITY-9, SECURITY-616 and OUTAGE-610 assert a cause, not the symptom that users see.
