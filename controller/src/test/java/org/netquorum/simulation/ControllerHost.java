@@ -1,8 +1,10 @@
 package org.netquorum.simulation;
 
+import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.ServerMethodDefinition;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -10,9 +12,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
-import com.google.protobuf.ByteString;
-import java.io.InputStream;
-import org.netquorum.reservation.wire.SnapshotHeader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +44,7 @@ import org.netquorum.model.VersionRange;
 import org.netquorum.ownership.OwnershipStateMachine;
 import org.netquorum.reservation.state.RequestLimits;
 import org.netquorum.reservation.state.ReservationStateMachine;
+import org.netquorum.reservation.wire.SnapshotHeader;
 import org.netquorum.runtime.ControllerThread;
 import org.netquorum.runtime.HeapStore;
 import org.netquorum.runtime.PeerTransport;
@@ -261,7 +261,10 @@ public final class ControllerHost {
       ByteString.Output encoded = ByteString.newOutput();
       reservations.writeTo(encoded);
       InputStream input = encoded.toByteString().newInput();
-      SnapshotHeader.parseDelimitedFrom(input).toBuilder().clearClusterVersion().build().writeDelimitedTo(output);
+      SnapshotHeader.parseDelimitedFrom(input).toBuilder()
+          .clearClusterVersion()
+          .build()
+          .writeDelimitedTo(output);
       input.transferTo(output);
     };
   }

@@ -93,16 +93,29 @@ public final class ControllerSimulation {
       RequestLimits requestLimits,
       boolean hasSwitchLimits,
       int linkLabelCount) {
-    this(seed, traceOutput, requestLimits, hasSwitchLimits, linkLabelCount, VersionRange.SUPPORTED.max());
+    this(
+        seed,
+        traceOutput,
+        requestLimits,
+        hasSwitchLimits,
+        linkLabelCount,
+        VersionRange.SUPPORTED.max());
   }
 
-  private ControllerSimulation(long seed, PrintStream traceOutput, RequestLimits requestLimits, boolean hasSwitchLimits, int linkLabelCount, int clusterVersion) {
+  private ControllerSimulation(
+      long seed,
+      PrintStream traceOutput,
+      RequestLimits requestLimits,
+      boolean hasSwitchLimits,
+      int linkLabelCount,
+      int clusterVersion) {
     random = new SplittableRandom(seed).split();
     deployment =
         new SimulatedDeployment(
             drawSettings(
                 random, selectFlowCacheLag(seed), requestLimits, hasSwitchLimits, linkLabelCount),
-            random, clusterVersion);
+            random,
+            clusterVersion);
     operator = new SimulatedOperator(deployment);
     deployment.addObserver(callCounter);
     bookedForwarding = new BookedForwarding(deployment);
@@ -141,7 +154,14 @@ public final class ControllerSimulation {
 
   /** Runs a cluster whose upgrade is not finalized, and returns its final cluster version. */
   static int runSeedAtFirstVersion(long seed) {
-    var simulation = new ControllerSimulation(seed, null, RequestLimits.DEFAULT, /* hasSwitchLimits= */ false, MAX_LINK_LABEL_COUNT, VersionRange.FIRST_VERSION);
+    var simulation =
+        new ControllerSimulation(
+            seed,
+            null,
+            RequestLimits.DEFAULT,
+            /* hasSwitchLimits= */ false,
+            MAX_LINK_LABEL_COUNT,
+            VersionRange.FIRST_VERSION);
     simulation.runPhases(FaultInjector.drawFaultKinds(simulation.random), _ -> true);
     int leaderId = simulation.deployment.findLeader().orElseThrow().getId();
     return simulation.deployment.readStatus(leaderId).getClusterVersion();

@@ -19,8 +19,8 @@ import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Topology;
 import org.netquorum.consensus.simulation.InvariantViolation;
 import org.netquorum.model.EventQueue;
-import org.netquorum.model.VersionRange;
 import org.netquorum.model.Grant;
+import org.netquorum.model.VersionRange;
 import org.netquorum.server.api.SimulatedApiConnection;
 
 /**

@@ -88,8 +88,11 @@ abstract class ThreeRouteFixture {
 
   void startFirstVersionCluster() {
     DeploymentSettings settings = DeploymentSettings.create(3, createTopology(2000).build());
-    deployment = new SimulatedDeployment(settings, new SplittableRandom(1), VersionRange.FIRST_VERSION);
-    deployment.getHosts().forEach(host -> host.setRecoveryTime(Instant.parse("2030-01-01T00:01:00Z")));
+    deployment =
+        new SimulatedDeployment(settings, new SplittableRandom(1), VersionRange.FIRST_VERSION);
+    deployment
+        .getHosts()
+        .forEach(host -> host.setRecoveryTime(Instant.parse("2030-01-01T00:01:00Z")));
     deployment.loadInventory();
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
       simulatedSwitch.setControllers(MEMBER_IDS);

@@ -7,8 +7,8 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,9 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     }
 
     assertEquals(12, sentFrames.size() / (double) LINK_COUNT, 1);
-    assertEquals(Set.of(1526, PathOverhead.MAX_MTU_BYTES), sentFrames.stream().map(ProbeFrame::mtuBytes).collect(Collectors.toSet()));
+    assertEquals(
+        Set.of(1526, PathOverhead.MAX_MTU_BYTES),
+        sentFrames.stream().map(ProbeFrame::mtuBytes).collect(Collectors.toSet()));
     long largeCount = sentFrames.stream().filter(frame -> frame.mtuBytes() != 1526).count();
     assertEquals(sentFrames.size() / 4.0, (double) largeCount, 0.01 * sentFrames.size());
     assertEquals(LINK_COUNT, countLinks(State.VERIFIED));
