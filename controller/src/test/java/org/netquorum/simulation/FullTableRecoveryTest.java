@@ -18,6 +18,7 @@ import org.netquorum.api.GetReservationRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Reason;
+import org.netquorum.api.ReleaseRequest;
 import org.netquorum.api.RemoveLinkRequest;
 import org.netquorum.api.RemoveSwitchRequest;
 import org.netquorum.api.Reservation;
@@ -32,6 +33,7 @@ import org.netquorum.southbound.SwitchTables;
 import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.PurgeRules;
 import org.netquorum.southbound.openflow.TestRules;
@@ -56,6 +58,7 @@ class FullTableRecoveryTest {
   private boolean allowsSegments;
 
   private boolean isOpenVSwitch;
+  private String openVSwitchVersion = SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION;
 
   /** Each switch of {@code limitedIds} holds only a few rules besides the static ones. */
   private void startCluster(boolean isDeclared, String... limitedIds) {
@@ -94,10 +97,8 @@ class FullTableRecoveryTest {
     }
     for (SimulatedSwitch simulatedSwitch : deployment.getDataPlane().getSwitches()) {
       if (isOpenVSwitch) {
-        simulatedSwitch
-            .getTables()
-            .model
-            .setOpenVSwitchVersion(SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION);
+        simulatedSwitch.getTables().model.setOpenVSwitchVersion(openVSwitchVersion);
+        simulatedSwitch.enableUserspaceDatapath();
       }
       simulatedSwitch.setControllers(List.of(1, 2, 3));
       simulatedSwitch.dialControllers();
@@ -211,7 +212,7 @@ class FullTableRecoveryTest {
   /** Omits the sentinels and the purge rule, which keep changing. */
   private List<FlowRule> listStaticRules(String id) {
     return getSwitch(id).getTables().listAllRules().stream()
-        .filter(rule -> rule.hasCookieOf(0) && PurgeRules.findIndex(rule.getKey()) < 0)
+        .filter(rule -> rule.hasCookieOf(0) && !isPurgeRule(rule))
         .toList();
   }
 
@@ -284,6 +285,36 @@ class FullTableRecoveryTest {
     shrinkTable("b", 100);
     deployment.getEvents().runFor(15_000);
     assertTrue(tables.listAllRules().containsAll(staticRules));
+  }
+
+  /** OUTAGE-862: the userspace datapath of this version needs the purge rule. */
+  @Test
+  void newOwnerOfAFullSourceWaitsForNoWithheldPurgeRule() {
+    isOpenVSwitch = true;
+    openVSwitchVersion = "3.1.0";
+    startCluster(/* isDeclared= */ false);
+    reservePaths(3);
+    var tables = getSwitch("a").getTables();
+    assertTrue(tables.listAllRules().stream().anyMatch(FullTableRecoveryTest::isPurgeRule));
+    restartControllers(() -> {
+      tables.listAllRules().stream()
+          .filter(
+              rule -> isPurgeRule(rule) || TransitRules.isOptionalRule(TestRules.PIPELINE, rule)
+                  || TestRules.PIPELINE.findSentinelIndex(rule.getKey()) >= 0)
+          .forEach(rule -> tables.loseRule(rule.getKey()));
+      shrinkTable("a", 0);
+    });
+    restartControllers(() -> {});
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(15_000);
+    assertAllDeliverThroughY();
+    shrinkTable("a", 100);
+    deployment.getEvents().runFor(15_000);
+    assertTrue(tables.listAllRules().stream().anyMatch(FullTableRecoveryTest::isPurgeRule));
+  }
+
+  private static boolean isPurgeRule(FlowRule rule) {
+    return PurgeRules.findIndex(rule.getKey()) >= 0;
   }
 
   /** A lost rule that traffic depends on is no refused one, however full the table is. */
@@ -361,14 +392,21 @@ class FullTableRecoveryTest {
     assertAllDeliverThroughY();
   }
 
-  @Test
-  void dropRuleTakesAFreedEntryOfADestinationWhoseForeignRuleForwardsLabels() {
+  /** SECURITY-863: only the drop rule keeps labels from an entry rule for the host filters. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropRuleTakesAFreedEntryOfADestinationWhoseForeignRuleForwardsLabels(boolean isEntryRule) {
     startCluster(/* isDeclared= */ false);
     reservePaths(3);
     var tables = getSwitch("b").getTables();
     restartControllers(() -> {
       deleteStaticRules("b");
-      tables.putRule(TestRules.createForeignRule(0, 1, 0, FlowMatch.ANY));
+      tables.putRule(
+          isEntryRule
+              ? TestRules.createForeignRule(
+                      0, Pipeline.FILTER_ENTRY_PRIORITY, 0, FlowMatch.ANY.withInPort(9))
+                  .withInstructions(List.of(new Instruction.GotoTable(100)))
+              : TestRules.createForeignRule(0, 1, 0, FlowMatch.ANY));
       shrinkTable("b", 0);
     });
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
@@ -379,6 +417,30 @@ class FullTableRecoveryTest {
         readReservations().stream()
             .filter(reservation -> reservation.getState() == ReservationState.INSTALLED)
             .count());
+  }
+
+  /** SECURITY-863: another writer's rule could take that entry, and would get unknown labels. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void dropRuleTakesTheEntryOfAReleasedReservation(String fullId) {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(3);
+    restartControllers(() -> {
+      deleteStaticRules(fullId);
+      shrinkTable(fullId, 0);
+    });
+    deployment
+        .startCall(
+            1,
+            ReservationServiceGrpc.getReleaseMethod(),
+            ReleaseRequest.newBuilder().setId(ids.removeLast()).build())
+        .awaitResponse();
+    deployment.getEvents().runFor(15_000);
+    assertEquals(
+        List.of(Pipeline.createMplsDropRule(Pipeline.MPLS_DROP_PRIORITY)), listStaticRules(fullId));
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(22_000);
+    assertAllDeliverThroughY();
   }
 
   /** OUTAGE-481: without sentinels, a confirmation takes longer than the wait for an eviction. */

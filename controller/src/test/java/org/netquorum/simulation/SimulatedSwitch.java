@@ -60,6 +60,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   private long lastPowerChangeNanos = -1;
   private int connectionCount;
   private boolean powered = true;
+  private boolean hasUserspaceDatapath;
   private boolean paused;
   private boolean busy;
   private Predicate<FlowRule> isRefusedAsFull = _ -> false;
@@ -86,6 +87,10 @@ public final class SimulatedSwitch implements SwitchTables.Device {
       tables.model.setOpenVSwitchVersion(
           index % 3 == 2 ? null : SwitchModel.DEFAULT_OPEN_VSWITCH_VERSION);
     }
+  }
+
+  void enableUserspaceDatapath() {
+    hasUserspaceDatapath = true;
   }
 
   public int getIndex() {
@@ -481,6 +486,8 @@ public final class SimulatedSwitch implements SwitchTables.Device {
                     new long[upByPort.size()],
                     0,
                     true));
+        case METER_FEATURES ->
+            sendReply(xid, new SwitchMessage.MeterFeatures(hasUserspaceDatapath ? 8 : 1));
         default -> passToTables(xid, request);
       }
     }

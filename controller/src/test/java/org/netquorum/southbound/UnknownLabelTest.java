@@ -361,6 +361,24 @@ class UnknownLabelTest {
     assertEquals(1, target.listRules().size());
   }
 
+  /** SECURITY-863. */
+  @Test
+  void handoffRuleLeavesTheLastEntryToARefusedDropRule() {
+    target.restart();
+    target.foreignRules.add(HANDOFF_DEFAULT_RULE);
+    target.tables.model.setMaxRuleCount(1);
+    fixture.connectAll();
+    assertPrioritiesAfterAudit();
+    target.staticRefusal =
+        command -> command instanceof AddRule add && Pipeline.isMplsDropRule(add.rule());
+    target.tables.model.setMaxRuleCount(1000);
+    assertPrioritiesAfterAudit();
+    assertFalse(reachesForeignRule(ACCESS_PORT, 78));
+    target.staticRefusal = _ -> false;
+    assertPrioritiesAfterAudit(DROP_PRIORITY);
+    assertTrue(reachesForeignRule(ACCESS_PORT, 0));
+  }
+
   @Test
   void refusedDropRuleIsReportedAndRetriedAndDelaysConfirmations() {
     target.staticRefusal = command -> command instanceof AddRule;

@@ -100,9 +100,9 @@ public final class ForeignRules {
 
   /** Returns whether a rule of table 0 forwards the MPLS packets that no drop rule takes. */
   public boolean mayForwardUnknownLabels() {
-    return listMisplacedRules().stream()
-        .anyMatch(rule ->
-            rule.table() == 0 && !rule.isDropRule() && rule.match().overlaps(FlowMatch.ANY_MPLS));
+    return rules.stream()
+        .filter(rule -> rule.table() == 0 && !isMplsEntryRule(rule))
+        .anyMatch(rule -> !rule.isDropRule() && rule.match().overlaps(FlowMatch.ANY_MPLS));
   }
 
   /** Returns whether {@code rule} is a foreign rule of table 0 that can take IPv4 packets. */

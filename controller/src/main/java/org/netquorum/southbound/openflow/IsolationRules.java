@@ -152,9 +152,13 @@ public final class IsolationRules {
     return Pipeline.createOwnRule(new FlowKey(0, foreignKey.priority() + 1, match), 0, List.of());
   }
 
+  public static boolean isLabelFilter(FlowRule rule) {
+    return rule.match().otherFields().contains(LABEL_FILTER_FIELD);
+  }
+
   static boolean isFilterOrPortRule(FlowRule rule) {
     return rule.table() == 0
-        && (rule.match().otherFields().contains(LABEL_FILTER_FIELD)
+        && (isLabelFilter(rule)
             || rule.priority() == Pipeline.HOST_FILTER_PRIORITY
             || rule.priority() == Pipeline.SOURCE_FILTER_PRIORITY
             || isPortRule(rule));

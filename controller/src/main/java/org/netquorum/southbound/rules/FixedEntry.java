@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.GateRules;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 
 /**
@@ -67,15 +68,16 @@ class FixedEntry extends RuleEntry {
 
   /**
    * The free entries of an overbooked switch belong to reservations that await their restoration.
-   * That needs no static rule but the gates, and the MPLS drop rule if unknown labels could leave
-   * the switch without it.
+   * That needs no static rule but the gates, the label filters, and the MPLS drop rule if unknown
+   * labels could leave the switch without it.
    */
   @Override
   boolean isWithheld() {
     FlowRule rule = desired.rule();
     return wasTableFull
         && rule != null
-        && !(Pipeline.isMplsDropRule(rule) && table.getStaticRules().mayForwardUnknownLabels())
+        && (!Pipeline.isMplsDropRule(rule) || table.getStaticRules().canWithholdDropRule())
+        && !IsolationRules.isLabelFilter(rule)
         && !GateRules.isGateKey(key)
         && table.isOverbooked();
   }
@@ -87,6 +89,9 @@ class FixedEntry extends RuleEntry {
       if (GateRules.isGateKey(key)) {
         table.getStaticRules().onGateInstalled();
       }
+    }
+    if (installedRule == null && isClaimed() && !table.getStaticRules().permitsAddition(this)) {
+      return DesiredState.EMPTY;
     }
     return isRetained() ? DesiredState.of(installedRule) : desired;
   }

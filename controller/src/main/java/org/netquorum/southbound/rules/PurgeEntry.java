@@ -136,10 +136,19 @@ final class PurgeEntry extends RuleEntry implements FlowCache {
 
   @Override
   void onRefused(TableChange change, boolean isFinal) {
-    isRefused |= isFinal;
-    if (isRefused) {
-      releaseWaits(Long.MAX_VALUE);
+    if (isFinal || isRefused) {
+      markRefused();
     }
+  }
+
+  @Override
+  void onPresumedRefusal() {
+    markRefused();
+  }
+
+  private void markRefused() {
+    isRefused = true;
+    releaseWaits(Long.MAX_VALUE);
   }
 
   @Override

@@ -71,6 +71,7 @@ final class RefusalTracker {
         REFUSED_RULE,
         "has no table entries for some of its static rules",
         owned.getRules().getContext().scheduler().getNanos());
+    entry.onPresumedRefusal();
   }
 
   private void recordRefusal(

@@ -55,6 +55,9 @@ abstract class RuleEntry extends TableEntry implements Runnable {
     table.enqueue(this);
   }
 
+  /** Ends the waits that a final refusal ends. See {@link RefusalTracker#addPresumedRefusal}. */
+  void onPresumedRefusal() {}
+
   boolean hasInstalledRule() {
     return getInstalledRule() != null;
   }

@@ -658,6 +658,19 @@ public final class RuleTable {
     return getAttachment().reconciler().getOccupancy(TableKind.RULES).getFreeCount() > 0;
   }
 
+  /** Returns whether an entry stays free once the switch holds every booked rule of a path. */
+  boolean hasEntryBeyondBookings() {
+    TableOccupancy occupancy = getAttachment().reconciler().getOccupancy(TableKind.RULES);
+    long staticCount =
+        Stream.concat(fixedEntries.values().stream(), Stream.of(getPurgeEntry()))
+            .filter(RuleEntry::hasInstalledRule)
+            .count();
+    return staticCount
+            + occupancy.getSentinelCount()
+            + context.pathRuleCounts().applyAsInt(switchIndex)
+        < occupancy.getLimit().get();
+  }
+
   /** Returns whether the log books more entries than the limit of the switch. */
   boolean isOverbooked() {
     return context.isOverbooked().test(switchIndex);

@@ -63,6 +63,25 @@ final class StaticRuleSet {
     return hasForeignLabelRule || table.isKnownRule(getHandoffKey());
   }
 
+  /**
+   * Returns whether the MPLS drop rule may leave the free entries to booked rules. It takes one
+   * that none of them needs, since a rule of another writer could take it instead.
+   */
+  boolean canWithholdDropRule() {
+    return !mayForwardUnknownLabels() && !table.hasEntryBeyondBookings();
+  }
+
+  /**
+   * Returns false if {@code entry} would add the handoff rule to a switch that has refused the MPLS
+   * drop rule, and then runs {@code entry} once the switch holds that.
+   */
+  boolean permitsAddition(FixedEntry entry) {
+    return dropEntry == null
+        || !dropEntry.wasTableFull
+        || !entry.hasKey(getHandoffKey())
+        || awaitDropRule(entry);
+  }
+
   private FlowKey getHandoffKey() {
     return table.getPipeline().createHandoffRule().getKey();
   }
@@ -89,6 +108,7 @@ final class StaticRuleSet {
     return absent.stream()
         .filter(entry -> !entry.desiresRule(rule -> GateRules.isGateKey(rule.getKey())))
         .filter(entry -> !entry.desiresRule(IsolationRules::isPortRule))
+        .filter(entry -> !entry.desiresRule(IsolationRules::isLabelFilter))
         .filter(entry -> !(hasHandoffTableRule && entry.hasKey(getHandoffKey())))
         .filter(entry ->
             !(entry.equals(dropEntry) && (hasHandoffTableRule || mayForwardUnknownLabels())))

@@ -57,6 +57,10 @@ final class TableOccupancy {
     return limit;
   }
 
+  int getSentinelCount() {
+    return sentinelCount;
+  }
+
   int getInstalledCount() {
     return installedCount;
   }
