@@ -46,7 +46,7 @@ public record ForeignRuleReport(
             .map(rule -> rule.match().inPort())
             .distinct()
             .toList(),
-        LabelLeaks.findLeaks(listedRules, foreign.listMplsEntryRules()),
+        LabelLeaks.findLeaks(listedRules, foreign.listLabelEntryRules()),
         listedRules.stream()
             .filter(rule -> !rule.isOwn() && isOwnMeter.test(rule.meterId()))
             .map(FlowRule::meterId)

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowMatch;
@@ -89,8 +90,12 @@ public final class ForeignRules {
         .filter(rule -> pipeline.isOwnedTable(rule.table()))
         .filter(rule -> rule.match().ethType() == ProbeFrame.ETHERTYPE)
         .forEach(inputs::add);
-    inputs.addAll(LabelFilters.listFilterableRules(rules));
-    listUnmovedRules().stream().filter(ForeignRules::takesIpv4).limit(1).forEach(inputs::add);
+    inputs.addAll(LabelFilters.listFilterableRules(pipeline.dialect(), rules));
+    // Without its outputs, this rule cannot count as one that gets a label filter.
+    listUnmovedRules().stream()
+        .filter(ForeignRules::takesIpv4)
+        .limit(1)
+        .forEach(rule -> inputs.add(rule.withInstructions(List.of())));
     listHandoffTable().stream().limit(1).forEach(inputs::add);
     if (listedDropPriority >= 0) {
       inputs.add(Pipeline.createMplsDropRule(listedDropPriority));
@@ -128,6 +133,21 @@ public final class ForeignRules {
     return rules.stream().filter(this::isMplsEntryRule).toList();
   }
 
+  /** Returns each entry rule, narrowed to each type with labels that it keeps from a drop rule. */
+  List<FlowRule> listLabelEntryRules() {
+    List<FlowRule> entryRules = new ArrayList<>(listMplsEntryRules());
+    if (pipeline.dialect() == Dialect.OPEN_VSWITCH) {
+      for (int ethType : IsolationRules.TAG_TYPES) {
+        rules.stream()
+            .filter(this::isFilterEntryRule)
+            .filter(rule -> rule.match().overlaps(FlowMatch.ANY.withEthType(ethType)))
+            .map(rule -> createEntryRule(rule, rule.priority(), rule.match().withEthType(ethType)))
+            .forEach(entryRules::add);
+      }
+    }
+    return entryRules;
+  }
+
   /** Returns the rules that send packets to the handoff table past the rules below them. */
   List<FlowRule> listEntryRules() {
     return rules.stream().filter(rule -> isMplsEntryRule(rule) || isFilterEntryRule(rule)).toList();
@@ -137,20 +157,30 @@ public final class ForeignRules {
   private List<FlowRule> listUnmovedRules() {
     Set<FlowRule> listed = new HashSet<>(rules);
     return listMisplacedRules().stream()
-        .filter(rule -> rule.table() == 0 && !listed.containsAll(createReplacements(rule)))
+        .filter(rule -> rule.table() == 0 && !listed.containsAll(createReplacements(rule, Set.of())))
         .toList();
   }
 
-  /** Returns the copy of {@code rule} in the handoff table, and the entry rules that it needs. */
-  List<FlowRule> createReplacements(FlowRule rule) {
+  /**
+   * Returns the copy of {@code rule} in the handoff table, and the entry rules that it needs. They
+   * admit no packet that one of {@code labelFilters} takes from {@code rule}.
+   */
+  List<FlowRule> createReplacements(FlowRule rule, Set<FlowRule> labelFilters) {
+    IntPredicate isFiltered =
+        ethType -> rule.match().ethType() == 0 && labelFilters.contains(IsolationRules.createLabelFilter(rule.getKey(), ethType));
     List<FlowRule> replacements = new ArrayList<>();
     replacements.add(RuleRelocation.createCopy(pipeline, rule));
-    if (forwardsMpls(rule)) {
+    if (forwardsMpls(rule) && !isFiltered.test(FlowMatch.ANY_MPLS.ethType())) {
       FlowMatch match = rule.match().withEthType(FlowMatch.ANY_MPLS.ethType());
       replacements.add(createEntryRule(rule, Pipeline.MPLS_ENTRY_PRIORITY, match));
     }
     if (bypassesHostFilter(rule)) {
-      replacements.add(createEntryRule(rule, Pipeline.FILTER_ENTRY_PRIORITY, rule.match()));
+      // The only other host filter is that of BFD, which is IPv4.
+      FlowMatch match =
+          IsolationRules.TAG_TYPES.stream().allMatch(isFiltered::test)
+              ? rule.match().withEthType(OverridingRules.ANY_IPV4.ethType())
+              : rule.match();
+      replacements.add(createEntryRule(rule, Pipeline.FILTER_ENTRY_PRIORITY, match));
     }
     return replacements;
   }

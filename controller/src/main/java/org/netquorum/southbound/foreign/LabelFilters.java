@@ -1,9 +1,11 @@
 package org.netquorum.southbound.foreign;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.IsolationRules;
@@ -12,23 +14,38 @@ import org.netquorum.southbound.openflow.TableReferences;
 
 /**
  * Selects the foreign rules that get a <em>label filter</em>: those that outrank the MPLS drop
- * rule, do not name MPLS, and output to a link. A filter drops exactly the MPLS packets that its
- * rule would take.
+ * rule or the host filters, name no Ethernet type, and output to a link. A filter drops exactly the
+ * packets that its rule would take, of MPLS or of one of {@link IsolationRules#TAG_TYPES}.
  */
 public final class LabelFilters {
   /** Admission books no entry for a filter. */
-  private static final int MAX_FILTER_COUNT = 16;
+  private static final int MAX_FILTERED_RULE_COUNT = 16;
 
   private LabelFilters() {}
 
-  public static List<FlowRule> createFilters(List<FlowRule> listedRules, IntPredicate isLinkPort) {
-    return listFilteredRules(listedRules, isLinkPort).stream()
-        .map(rule -> IsolationRules.createLabelFilter(rule.getKey()))
+  public static List<FlowRule> createFilters(Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+    return listFilteredRules(dialect, listedRules, isLinkPort).stream()
+        .flatMap(rule ->
+            listFilteredTypes(dialect, rule).stream()
+                .map(ethType -> IsolationRules.createLabelFilter(rule.getKey(), ethType)))
         .toList();
   }
 
-  static List<FlowRule> listFilteredRules(List<FlowRule> listedRules, IntPredicate isLinkPort) {
-    return listFilterableRules(listedRules).stream()
+  /** Returns the Ethernet types that {@code rule} takes from a drop rule for labels. */
+  private static List<Integer> listFilteredTypes(Dialect dialect, FlowRule rule) {
+    List<Integer> ethTypes = new ArrayList<>();
+    if (rule.priority() >= Pipeline.MPLS_DROP_PRIORITY) {
+      ethTypes.add(FlowMatch.ANY_MPLS.ethType());
+    }
+    if (dialect == Dialect.OPEN_VSWITCH && rule.priority() >= Pipeline.HOST_FILTER_PRIORITY) {
+      ethTypes.addAll(IsolationRules.TAG_TYPES);
+    }
+    ethTypes.removeIf(ethType -> !rule.match().overlaps(FlowMatch.ANY.withEthType(ethType)));
+    return ethTypes;
+  }
+
+  private static List<FlowRule> listFilteredRules(Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+    return listFilterableRules(dialect, listedRules).stream()
         .filter(rule ->
             TableReferences.ofRule(rule).getOutputPorts().stream()
                 .map(port -> LabelLeaks.resolvePort(port, rule.match().inPort()))
@@ -37,26 +54,25 @@ public final class LabelFilters {
             Comparator.comparingInt(FlowRule::priority)
                 .reversed()
                 .thenComparingInt(rule -> rule.match().inPort()))
-        .limit(MAX_FILTER_COUNT)
+        .limit(MAX_FILTERED_RULE_COUNT)
         .toList();
   }
 
   /**
    * Omits a rule whose filter would have the priority of another foreign rule, or outrank one that
-   * names MPLS and has the rule's priority.
+   * names a filtered type and has the rule's priority.
    */
-  static List<FlowRule> listFilterableRules(List<FlowRule> listedRules) {
+  static List<FlowRule> listFilterableRules(Dialect dialect, List<FlowRule> listedRules) {
     List<FlowRule> outrankingRules =
         listedRules.stream()
             .filter(rule ->
                 !rule.isOwn()
                     && rule.table() == 0
-                    && rule.priority() >= Pipeline.MPLS_DROP_PRIORITY
-                    && rule.match().overlaps(FlowMatch.ANY_MPLS))
+                    && !listFilteredTypes(dialect, rule).isEmpty())
             .toList();
     BitSet blockedPriorities = new BitSet();
     for (FlowRule rule : outrankingRules) {
-      blockedPriorities.set(rule.priority() - 1, rule.priority() + (rule.match().isMpls() ? 1 : 0));
+      blockedPriorities.set(rule.priority() - 1, rule.priority() + (rule.match().ethType() != 0 ? 1 : 0));
     }
     return outrankingRules.stream()
         .filter(rule ->

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -39,23 +40,24 @@ public record MovePlan(
   /** Bounds the time for which planning holds the switch thread. */
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
 
-  /** {@code groups} may be empty if no rule uses a group. */
+  /**
+   * @param groups may be empty if no rule uses a group
+   * @param addsLabelFilters whether the owner writes the label filters that the listing lacks
+   */
   public static MovePlan create(
-      Pipeline pipeline, List<FlowRule> listedRules, List<Group> groups, IntPredicate isLinkPort) {
+      Pipeline pipeline, List<FlowRule> listedRules, List<Group> groups, IntPredicate isLinkPort, boolean addsLabelFilters) {
     ForeignRules foreign = new ForeignRules(pipeline, listedRules);
     List<FlowRule> originals =
         foreign.listMisplacedRules().stream()
             .sorted(Comparator.comparingInt(FlowRule::priority))
             .toList();
-    Set<FlowRule> replacements = new LinkedHashSet<>();
-    List<FlowRule> filteredRules = LabelFilters.listFilteredRules(listedRules, isLinkPort);
-    for (FlowRule rule : originals) {
-      // The MPLS drop rule takes over from the label filter, so that rule gets no MPLS entry rule.
-      foreign.createReplacements(rule).stream()
-          .filter(replacement -> !replacement.match().isMpls() || !filteredRules.contains(rule))
-          .forEach(replacements::add);
-    }
     Set<FlowRule> listed = new HashSet<>(listedRules);
+    Set<FlowRule> labelFilters =
+        LabelFilters.createFilters(pipeline.dialect(), listedRules, isLinkPort).stream()
+            .filter(filter -> addsLabelFilters || listed.contains(filter))
+            .collect(Collectors.toSet());
+    Set<FlowRule> replacements = new LinkedHashSet<>();
+    originals.forEach(rule -> replacements.addAll(foreign.createReplacements(rule, labelFilters)));
     // An interrupted move has deleted originals up to the lowest remaining priority, after copying
     // all. Their copies must not count against its repetition.
     boolean isCopied = listed.containsAll(replacements);

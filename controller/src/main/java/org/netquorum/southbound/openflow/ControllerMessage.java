@@ -48,6 +48,12 @@ public sealed interface ControllerMessage {
   /** Counts the rules of one page. */
   record CountRulePage(RulePage page) implements ControllerMessage {}
 
+  /** Lists the rules of table 0 that have exactly {@code cookie}. */
+  record ListTableZero(long cookie) implements ControllerMessage {}
+
+  /** Counts the rules of one page in table 0. */
+  record CountTableZero(RulePage page) implements ControllerMessage {}
+
   /** Asks for the counters of a meter, and the number of rules that use it. */
   record ReadMeterStatistics(int meterId) implements ControllerMessage {}
 

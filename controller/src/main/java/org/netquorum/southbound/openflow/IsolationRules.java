@@ -9,6 +9,10 @@ import java.util.stream.Stream;
 public final class IsolationRules {
   private static final int ETH_TYPE_8021Q = 0x8100;
   private static final int ETH_TYPE_8021AD = 0x88a8;
+
+  /** The types of a frame with more tags than Open vSwitch parses, behind which labels can hide. */
+  public static final List<Integer> TAG_TYPES = List.of(ETH_TYPE_8021Q, ETH_TYPE_8021AD);
+
   private static final int IP_PROTOCOL_UDP = 17;
   private static final int BFD_PORT = 3784;
 
@@ -145,10 +149,9 @@ public final class IsolationRules {
             .allMatch(field -> LINK_LAYER_HEADERS.contains(field.getExactHeader()));
   }
 
-  /** Creates the rule that drops the MPLS packets of a foreign rule, one priority above it. */
-  public static FlowRule createLabelFilter(FlowKey foreignKey) {
-    FlowMatch match =
-        foreignKey.match().withEthType(WireFormat.ETH_TYPE_MPLS).withField(LABEL_FILTER_FIELD);
+  /** Creates the rule that drops a foreign rule's {@code ethType}, one priority above it. */
+  public static FlowRule createLabelFilter(FlowKey foreignKey, int ethType) {
+    FlowMatch match = foreignKey.match().withEthType(ethType).withField(LABEL_FILTER_FIELD);
     return Pipeline.createOwnRule(new FlowKey(0, foreignKey.priority() + 1, match), 0, List.of());
   }
 

@@ -76,6 +76,11 @@ public final class MessageEncoder {
               writeRuleQuery(MULTIPART_FLOW, page.cookie(), page.cookieMask(), output);
           case CountRulePage(RulePage page) ->
               writeRuleQuery(MULTIPART_AGGREGATE, page.cookie(), page.cookieMask(), output);
+          case ControllerMessage.ListTableZero(long cookie) ->
+              writeRuleQuery(MULTIPART_FLOW, /* table= */ 0, cookie, -1, output);
+          case ControllerMessage.CountTableZero(RulePage page) ->
+              writeRuleQuery(
+                  MULTIPART_AGGREGATE, /* table= */ 0, page.cookie(), page.cookieMask(), output);
           case ControllerMessage.ReadMeterStatistics read ->
               writeMeterQuery(WireFormat.MULTIPART_METER_STATS, read.meterId(), output);
           case ListMeter list -> writeMeterQuery(MULTIPART_METER_CONFIG, list.meterId(), output);
@@ -194,7 +199,12 @@ public final class MessageEncoder {
 
   private static int writeRuleQuery(
       int multipartType, long cookie, long cookieMask, ByteBuf output) {
-    writeMultipartHeader(multipartType, output).writeByte(ALL_TABLES).writeZero(3);
+    return writeRuleQuery(multipartType, ALL_TABLES, cookie, cookieMask, output);
+  }
+
+  private static int writeRuleQuery(
+      int multipartType, int table, long cookie, long cookieMask, ByteBuf output) {
+    writeMultipartHeader(multipartType, output).writeByte(table).writeZero(3);
     output.writeInt(ANY).writeInt(ANY).writeInt(0); // out_port, out_group
     output.writeLong(cookie & cookieMask).writeLong(cookieMask);
     output.writeShort(MATCH_TYPE_OXM).writeShort(4).writeInt(0);

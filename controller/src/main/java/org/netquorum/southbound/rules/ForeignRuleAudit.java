@@ -11,6 +11,7 @@ import org.netquorum.southbound.openflow.FlowRule;
  * Reports the rules of other writers that use netquorum's tables or meters. OpenFlow 1.3 does not
  * announce added rules, and a listing is expensive, so the foreign rules are counted often and
  * listed when their count changes. So are the rules with our cookie, which a restored dump can add.
+ * {@link TableZeroAudit} covers the changes that keep the count.
  */
 public final class ForeignRuleAudit {
   private static final int PERIOD_TICKS = 250;
@@ -24,6 +25,7 @@ public final class ForeignRuleAudit {
   private List<Integer> attachedMeterIds = List.of();
 
   private long listedCount;
+  private TableZeroAudit tableZeroAudit;
 
   /** The foreign rules at the last count or listing. */
   private long foreignCount;
@@ -39,6 +41,7 @@ public final class ForeignRuleAudit {
     this.context = context;
     this.owned = owned;
     this.channel = channel;
+    tableZeroAudit = new TableZeroAudit(channel, List.of());
     remainingTicks = PERIOD_TICKS - owned.getIndex() % PERIOD_TICKS;
   }
 
@@ -57,6 +60,7 @@ public final class ForeignRuleAudit {
   private void publishReport(List<FlowRule> listedRules) {
     listedCount = listedRules.stream().filter(rule -> !rule.isOwn()).count();
     foreignCount = listedCount;
+    tableZeroAudit = new TableZeroAudit(channel, listedRules);
     report =
         ForeignRuleReport.create(
             channel.getPipeline(), listedRules, owned.getRules().getMeters()::isAllocatable);
@@ -75,9 +79,14 @@ public final class ForeignRuleAudit {
     return foreignCount;
   }
 
-  /** Returns whether that number has changed since the last listing. */
-  boolean hasCountChanged() {
-    return foreignCount != listedCount;
+  /** Returns whether that number or a rule of table 0 has changed since the last listing. */
+  private boolean haveRulesChanged() {
+    return foreignCount != listedCount || tableZeroAudit.hasDifference();
+  }
+
+  /** Returns whether the next listing must include the foreign rules, however many they are. */
+  boolean needsListing() {
+    return haveRulesChanged() || tableZeroAudit.omitsOutrankingRule();
   }
 
   public void tick(int elapsedTicks) {
@@ -87,6 +96,9 @@ public final class ForeignRuleAudit {
     }
     remainingTicks = PERIOD_TICKS;
     updateCondition(); // The port of an MPLS entry rule may have become a link.
+    if (listedCount > 0) {
+      tableZeroAudit.bufferRequests();
+    }
     totalCount = -1;
     totalCountXid = channel.send(Request.RULE_COUNT);
     ownCountXid = channel.sendNow(Request.OWN_RULE_COUNT);
@@ -103,7 +115,7 @@ public final class ForeignRuleAudit {
     if (totalCount >= 0) {
       foreignCount = totalCount - ruleCount;
     }
-    return hasCountChanged()
+    return haveRulesChanged()
         || hasMeterUseChanged()
         || !owned.getRules().matchesRuleCount(ruleCount);
   }

@@ -198,7 +198,7 @@ final class HostIsolation {
       // A bypass rule would also take the packets of a foreign rule in table 0.
       addBypassRules(added, ingresses);
     }
-    added.addAll(LabelFilters.createFilters(listedRules, this::isLinkPort));
+    added.addAll(LabelFilters.createFilters(pipeline.dialect(), listedRules, this::isLinkPort));
     added.stream()
         .filter(rule -> permitsRule(exceedsLimit && table.isKnownRule(rule.getKey())))
         .forEach(rules::add);

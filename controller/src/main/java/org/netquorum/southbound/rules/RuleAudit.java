@@ -77,7 +77,7 @@ public final class RuleAudit {
   private void startListing() {
     boolean hasFewForeignRules = foreignAudit.getForeignCount() <= PAGE_RULE_COUNT;
     // Foreign rules may share one cookie, which no page can divide.
-    includesForeignRules = hasFewForeignRules || foreignAudit.hasCountChanged();
+    includesForeignRules = hasFewForeignRules || foreignAudit.needsListing();
     unlistedRules = rules.collectInstalledRules();
     int pageCount = computePageCount();
     ArrayDeque<RulePage> pages =

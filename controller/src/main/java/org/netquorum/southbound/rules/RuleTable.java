@@ -268,6 +268,11 @@ public final class RuleTable {
     }
   }
 
+  /** Returns whether a foreign rule can get a label filter. Requires an attached table. */
+  public boolean addsLabelFilters() {
+    return getIsolation().permitsRule(/* isInstalled= */ false);
+  }
+
   /** Adapts the static rules to probe results and bookings, whose changes cause no call. */
   public void checkPorts() {
     if (attachment != null) {

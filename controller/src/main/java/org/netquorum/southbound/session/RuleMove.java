@@ -156,7 +156,7 @@ public final class RuleMove {
   }
 
   private void executePlan() {
-    MovePlan plan = MovePlan.create(channel.getPipeline(), listedRules, groups, audit::isLinkPort);
+    MovePlan plan = MovePlan.create(channel.getPipeline(), listedRules, groups, audit::isLinkPort, table.addsLabelFilters());
     if (!plan.refusalReasons().isEmpty()) {
       refuseMove(plan.refusalReasons());
     } else if (isDryRun || plan.originals().isEmpty()) {
