@@ -34,6 +34,7 @@ import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.PurgeRules;
 import org.netquorum.southbound.openflow.TestRules;
@@ -298,8 +299,9 @@ class FullTableRecoveryTest {
     assertTrue(tables.listAllRules().stream().anyMatch(FullTableRecoveryTest::isPurgeRule));
     restartControllers(() -> {
       tables.listAllRules().stream()
-          .filter(
-              rule -> isPurgeRule(rule) || TransitRules.isOptionalRule(TestRules.PIPELINE, rule)
+          .filter(rule ->
+              isPurgeRule(rule)
+                  || TransitRules.isOptionalRule(TestRules.PIPELINE, rule)
                   || TestRules.PIPELINE.findSentinelIndex(rule.getKey()) >= 0)
           .forEach(rule -> tables.loseRule(rule.getKey()));
       shrinkTable("a", 0);
@@ -441,6 +443,42 @@ class FullTableRecoveryTest {
     deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
     deployment.getEvents().runFor(22_000);
     assertAllDeliverThroughY();
+  }
+
+  /** SECURITY-863. */
+  @Test
+  void labelFilterTakesAFreedEntryOfADestination() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(3);
+    var tables = getSwitch("b").getTables();
+    tables.putRule(TestRules.createForeignRule(0, 41_000, 0, FlowMatch.ANY.withInPort(9)));
+    upgradeWithFullTable("b");
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getEvents().runFor(22_000);
+    assertTrue(tables.listAllRules().stream().anyMatch(IsolationRules::isLabelFilter));
+  }
+
+  @Test
+  void foreignRuleInTheEntryOfADownReservationLeavesNoneToTheDropRule() {
+    startCluster(/* isDeclared= */ false);
+    reservePaths(1);
+    var tables = getSwitch("b").getTables();
+    restartControllers(() -> {
+      deleteStaticRules("b");
+      shrinkTable("b", 0);
+    });
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_X, true);
+    deployment.getDataPlane().setLinkCut(FIRST_LINK_OF_Y, true);
+    deployment.getEvents().runFor(15_000);
+    tables.putRule(TestRules.createForeignRule(0, 1, 0, FlowMatch.ANY));
+    deployment.getEvents().runFor(15_000);
+    expectFailure(
+        "SECURITY-23",
+        "lacks the drop rule",
+        () ->
+            assertTrue(
+                tables.listAllRules().stream().anyMatch(Pipeline::isMplsDropRule),
+                "the switch lacks the drop rule"));
   }
 
   /** OUTAGE-481: without sentinels, a confirmation takes longer than the wait for an eviction. */

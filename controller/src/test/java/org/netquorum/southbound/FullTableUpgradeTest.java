@@ -3,6 +3,7 @@ package org.netquorum.southbound;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,29 @@ class FullTableUpgradeTest {
     int slot = fixture.reserve(null, 1, 0, 1);
     fixture.events.runFor(10_000);
     assertEquals(!refusesPortRule, fixture.records.get(slot).isConfirmed());
+  }
+
+  @Test
+  void restrictedPortIsIsolatedOnlyOnceTheSwitchAcceptsItsRule() {
+    int slot = fixture.reserve(null, 1, 0, 1);
+    fixture.events.runFor(2000);
+    fixture.clusterVersion = VersionRange.SECOND_VERSION;
+    fullSwitch.restrictedPorts = new RestrictedPorts(Map.of(11, Set.of("other")));
+    fixture.events.runFor(10_000);
+    assertTrue(fixture.getController(1).conditions.containsKey("s0 REFUSED_RULE"));
+    Packet packet =
+        new Packet()
+            .setField(Field.IN_PORT, 11)
+            .pushLabel(fixture.records.get(slot).bindingLabel());
+    Runnable assertIsolated =
+        () ->
+            assertTrue(
+                fullSwitch.tables.model.tracePacket(packet, Lookup.TABLES).outputs().isEmpty(),
+                "the packet enters the reservation");
+    expectFailure("SECURITY-611", "enters the reservation", assertIsolated::run);
+    fullSwitch.staticRefusal = _ -> false;
+    fixture.events.runFor(10_000);
+    assertIsolated.run();
   }
 
   private List<FlowRule> listRules() {

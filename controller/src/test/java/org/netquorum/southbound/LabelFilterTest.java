@@ -85,7 +85,8 @@ class LabelFilterTest {
         fixture
             .getController(1)
             .southbound
-            .moveForeignRules(MoveRequest.newBuilder().setEpoch(fixture.getVisibleEpoch(0)).build());
+            .moveForeignRules(
+                MoveRequest.newBuilder().setEpoch(fixture.getVisibleEpoch(0)).build());
     fixture.events.runFor(AUDIT_MILLIS);
     assertEquals(1, result.resultNow().getRuleCount());
   }
@@ -177,8 +178,11 @@ class LabelFilterTest {
     assertTrue(reachesForeignRule(ACCESS_PORT, MPLS_TYPE));
     moveRules();
     assertTrue(
-        target.tables.model
-            .tracePacket(new Packet().setField(Field.IN_PORT, ACCESS_PORT).pushLabel(78), Lookup.TABLES)
+        target
+            .tables
+            .model
+            .tracePacket(
+                new Packet().setField(Field.IN_PORT, ACCESS_PORT).pushLabel(78), Lookup.TABLES)
             .rules()
             .stream()
             .anyMatch(rule -> target.tables.decodeRule(rule).table() == 100));

@@ -157,7 +157,8 @@ public final class ForeignRules {
   private List<FlowRule> listUnmovedRules() {
     Set<FlowRule> listed = new HashSet<>(rules);
     return listMisplacedRules().stream()
-        .filter(rule -> rule.table() == 0 && !listed.containsAll(createReplacements(rule, Set.of())))
+        .filter(
+            rule -> rule.table() == 0 && !listed.containsAll(createReplacements(rule, Set.of())))
         .toList();
   }
 
@@ -167,7 +168,9 @@ public final class ForeignRules {
    */
   List<FlowRule> createReplacements(FlowRule rule, Set<FlowRule> labelFilters) {
     IntPredicate isFiltered =
-        ethType -> rule.match().ethType() == 0 && labelFilters.contains(IsolationRules.createLabelFilter(rule.getKey(), ethType));
+        ethType ->
+            rule.match().ethType() == 0
+                && labelFilters.contains(IsolationRules.createLabelFilter(rule.getKey(), ethType));
     List<FlowRule> replacements = new ArrayList<>();
     replacements.add(RuleRelocation.createCopy(pipeline, rule));
     if (forwardsMpls(rule) && !isFiltered.test(FlowMatch.ANY_MPLS.ethType())) {

@@ -13,8 +13,8 @@ import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.TableReferences;
 
 /**
- * Selects the foreign rules that get a <em>label filter</em>: those that outrank the MPLS drop
- * rule or the host filters, name no Ethernet type, and output to a link. A filter drops exactly the
+ * Selects the foreign rules that get a <em>label filter</em>: those that outrank the MPLS drop rule
+ * or the host filters, name no Ethernet type, and output to a link. A filter drops exactly the
  * packets that its rule would take, of MPLS or of one of {@link IsolationRules#TAG_TYPES}.
  */
 public final class LabelFilters {
@@ -23,7 +23,8 @@ public final class LabelFilters {
 
   private LabelFilters() {}
 
-  public static List<FlowRule> createFilters(Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+  public static List<FlowRule> createFilters(
+      Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
     return listFilteredRules(dialect, listedRules, isLinkPort).stream()
         .flatMap(rule ->
             listFilteredTypes(dialect, rule).stream()
@@ -44,7 +45,8 @@ public final class LabelFilters {
     return ethTypes;
   }
 
-  private static List<FlowRule> listFilteredRules(Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+  private static List<FlowRule> listFilteredRules(
+      Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
     return listFilterableRules(dialect, listedRules).stream()
         .filter(rule ->
             TableReferences.ofRule(rule).getOutputPorts().stream()
@@ -66,13 +68,12 @@ public final class LabelFilters {
     List<FlowRule> outrankingRules =
         listedRules.stream()
             .filter(rule ->
-                !rule.isOwn()
-                    && rule.table() == 0
-                    && !listFilteredTypes(dialect, rule).isEmpty())
+                !rule.isOwn() && rule.table() == 0 && !listFilteredTypes(dialect, rule).isEmpty())
             .toList();
     BitSet blockedPriorities = new BitSet();
     for (FlowRule rule : outrankingRules) {
-      blockedPriorities.set(rule.priority() - 1, rule.priority() + (rule.match().ethType() != 0 ? 1 : 0));
+      blockedPriorities.set(
+          rule.priority() - 1, rule.priority() + (rule.match().ethType() != 0 ? 1 : 0));
     }
     return outrankingRules.stream()
         .filter(rule ->

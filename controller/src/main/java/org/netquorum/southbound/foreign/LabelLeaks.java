@@ -17,8 +17,8 @@ import org.netquorum.southbound.openflow.TableReferences;
 
 /**
  * Finds the ports to which foreign rules can send MPLS packets. On a link, the neighbor would take
- * them for those of a reservation. The search starts at each rule that pushes a label and each entry
- * rule that admits labels, and follows the packets through the foreign tables.
+ * them for those of a reservation. The search starts at each rule that pushes a label and each
+ * entry rule that admits labels, and follows the packets through the foreign tables.
  */
 final class LabelLeaks {
   /** Bounds the time for which the search holds the switch thread. */
@@ -76,7 +76,8 @@ final class LabelLeaks {
   private static boolean takesAllPackets(FlowMatch match, FlowMatch packets) {
     FlowMatch headers = match.withInPort(0).withEthType(packets.ethType());
     return (match.inPort() == 0 || packets.inPort() != 0)
-        && (headers.equals(FlowMatch.ANY.withEthType(packets.ethType())) || headers.equals(packets.withInPort(0)));
+        && (headers.equals(FlowMatch.ANY.withEthType(packets.ethType()))
+            || headers.equals(packets.withInPort(0)));
   }
 
   private void visitRule(FlowRule rule, FlowMatch packets) {
@@ -92,7 +93,8 @@ final class LabelLeaks {
       addPort(TableReferences.ANY_PORT, rule);
     }
     // An action may change any header field.
-    FlowMatch nextPackets = rule.getActions().isEmpty() ? packets : FlowMatch.ANY.withEthType(packets.ethType());
+    FlowMatch nextPackets =
+        rule.getActions().isEmpty() ? packets : FlowMatch.ANY.withEthType(packets.ethType());
     for (int table : references.listTables()) {
       Lookup lookup = new Lookup(table, nextPackets.withInPort(inPort));
       if (visitedLookups.add(lookup)) {

@@ -45,7 +45,11 @@ public record MovePlan(
    * @param addsLabelFilters whether the owner writes the label filters that the listing lacks
    */
   public static MovePlan create(
-      Pipeline pipeline, List<FlowRule> listedRules, List<Group> groups, IntPredicate isLinkPort, boolean addsLabelFilters) {
+      Pipeline pipeline,
+      List<FlowRule> listedRules,
+      List<Group> groups,
+      IntPredicate isLinkPort,
+      boolean addsLabelFilters) {
     ForeignRules foreign = new ForeignRules(pipeline, listedRules);
     List<FlowRule> originals =
         foreign.listMisplacedRules().stream()

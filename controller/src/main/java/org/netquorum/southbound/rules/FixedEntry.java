@@ -90,8 +90,12 @@ class FixedEntry extends RuleEntry {
         table.getStaticRules().onGateInstalled();
       }
     }
-    if (installedRule == null && isClaimed() && !table.getStaticRules().permitsAddition(this)) {
-      return DesiredState.EMPTY;
+    if (installedRule == null
+        && isClaimed()
+        && !wasAttempted(TableChange.Step.RULE)
+        && table.getStaticRules().awaitsRefusedDropRule(this)) {
+      // It would pass unknown labels to the handoff table, so it waits for a later retry.
+      table.getRefusals().addPresumedRefusal(this);
     }
     return isRetained() ? DesiredState.of(installedRule) : desired;
   }

@@ -66,11 +66,13 @@ final class RefusalTracker {
   void addPresumedRefusal(RuleEntry entry) {
     entry.wasTableFull = true;
     entry.attemptedSteps = (byte) TableChange.Step.RULE.getBit();
-    recordRefusal(
-        entry,
-        REFUSED_RULE,
-        "has no table entries for some of its static rules",
-        owned.getRules().getContext().scheduler().getNanos());
+    if (!refusals.containsKey(entry)) {
+      recordRefusal(
+          entry,
+          REFUSED_RULE,
+          "has no table entries for some of its static rules",
+          owned.getRules().getContext().scheduler().getNanos());
+    }
     entry.onPresumedRefusal();
   }
 

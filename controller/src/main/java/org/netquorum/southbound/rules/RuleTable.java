@@ -659,6 +659,10 @@ public final class RuleTable {
     return attachment != null && attachment.sentinels().losesNewSentinels();
   }
 
+  RefusalTracker getRefusals() {
+    return getAttachment().reconciler().getRefusals();
+  }
+
   boolean hasFreeRuleEntry() {
     return getAttachment().reconciler().getOccupancy(TableKind.RULES).getFreeCount() > 0;
   }

@@ -71,15 +71,12 @@ final class StaticRuleSet {
     return !mayForwardUnknownLabels() && !table.hasEntryBeyondBookings();
   }
 
-  /**
-   * Returns false if {@code entry} would add the handoff rule to a switch that has refused the MPLS
-   * drop rule, and then runs {@code entry} once the switch holds that.
-   */
-  boolean permitsAddition(FixedEntry entry) {
-    return dropEntry == null
-        || !dropEntry.wasTableFull
-        || !entry.hasKey(getHandoffKey())
-        || awaitDropRule(entry);
+  /** Returns whether {@code entry} is the handoff rule of a switch that refuses its drop rule. */
+  boolean awaitsRefusedDropRule(FixedEntry entry) {
+    return dropEntry != null
+        && dropEntry.wasTableFull
+        && entry.hasKey(getHandoffKey())
+        && !holdsDropRule();
   }
 
   private FlowKey getHandoffKey() {

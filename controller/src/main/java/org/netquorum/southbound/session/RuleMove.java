@@ -156,7 +156,13 @@ public final class RuleMove {
   }
 
   private void executePlan() {
-    MovePlan plan = MovePlan.create(channel.getPipeline(), listedRules, groups, audit::isLinkPort, table.addsLabelFilters());
+    MovePlan plan =
+        MovePlan.create(
+            channel.getPipeline(),
+            listedRules,
+            groups,
+            audit::isLinkPort,
+            table.addsLabelFilters());
     if (!plan.refusalReasons().isEmpty()) {
       refuseMove(plan.refusalReasons());
     } else if (isDryRun || plan.originals().isEmpty()) {

@@ -31,7 +31,12 @@ class MovePlanTest {
   private static final FlowRule DEFAULT_RULE = createForeignRule(0, 5, 0, FlowMatch.ANY);
 
   private static MovePlan createPlan(Pipeline pipeline, FlowRule... rules) {
-    return MovePlan.create(pipeline, List.of(rules), List.of(), port -> port == LINK_PORT, /* addsLabelFilters= */ false);
+    return MovePlan.create(
+        pipeline,
+        List.of(rules),
+        List.of(),
+        port -> port == LINK_PORT,
+        /* addsLabelFilters= */ false);
   }
 
   private static void assertRefused(String expected, FlowRule... rules) {
