@@ -193,6 +193,8 @@ final class LifecycleCommands {
       description =
           "Raises the cluster version once all controllers support it. Earlier releases can no longer run afterwards.")
   static final class FinalizeUpgrade extends ClientCommand<FinalizeUpgradeResponse> {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
     @Parameters(
         paramLabel = "VERSION",
         arity = "0..1",
@@ -201,8 +203,9 @@ final class LifecycleCommands {
 
     @Override
     FinalizeUpgradeResponse sendRequest(NetquorumClient client) {
-      return client.finalizeUpgrade(
-          FinalizeUpgradeRequest.newBuilder().setVersion(version).build());
+      var request = FinalizeUpgradeRequest.newBuilder().setVersion(version).build();
+      return IdempotentCalls.repeatCall(
+          System.nanoTime() + RETRY_TIMEOUT.toNanos(), () -> client.finalizeUpgrade(request));
     }
 
     @Override
@@ -246,12 +249,19 @@ final class LifecycleCommands {
     }
 
     private DrainResponse waitUntilDrained(NetquorumClient controller) {
+      DrainRequest request = DrainRequest.newBuilder().setCancel(cancel).build();
       DrainResponse previous = DrainResponse.getDefaultInstance();
       long deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
       while (System.nanoTime() - deadlineNanos < 0) {
         DrainResponse response;
         try {
-          response = callDrain(controller, deadlineNanos);
+          response =
+              IdempotentCalls.repeatCall(
+                  deadlineNanos,
+                  () ->
+                      NetquorumClient.await(
+                              controller.call(ClusterServiceGrpc.getDrainMethod(), request))
+                          .value());
         } catch (NetquorumException failure) {
           if (previous.equals(DrainResponse.getDefaultInstance())) {
             throw failure;
@@ -276,38 +286,6 @@ final class LifecycleCommands {
       throw new IllegalStateException(
           "%s made no progress for 30 s; check that its switches are connected to other controllers. It stays drained until its restart or \"netquorum drain %s --cancel\""
               .formatted(id, id));
-    }
-
-    /**
-     * Repeats the idempotent call after an unknown outcome. A drain of the leader causes a leader
-     * change, which interrupts the call in progress, and whose new leader answers {@code
-     * OVERLOADED} until it can verify tokens.
-     */
-    private DrainResponse callDrain(NetquorumClient controller, long deadlineNanos) {
-      DrainRequest request = DrainRequest.newBuilder().setCancel(cancel).build();
-      boolean isOutcomeUnknown = false;
-      while (true) {
-        try {
-          return NetquorumClient.await(
-                  controller.call(ClusterServiceGrpc.getDrainMethod(), request))
-              .value();
-        } catch (NetquorumException failure) {
-          boolean isTransient =
-              failure.getReason() == Reason.OUTCOME_UNKNOWN
-                  || failure.getReason() == Reason.OVERLOADED;
-          if (isTransient && System.nanoTime() - deadlineNanos < 0) {
-            isOutcomeUnknown |= failure.getReason() == Reason.OUTCOME_UNKNOWN;
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-          } else if (failure.getReason() != Reason.OUTCOME_UNKNOWN && isOutcomeUnknown) {
-            throw new NetquorumException(
-                Reason.OUTCOME_UNKNOWN,
-                "an earlier attempt may have taken effect; the last one failed with %s: %s"
-                    .formatted(failure.getReason(), failure.getMessage()));
-          } else {
-            throw failure;
-          }
-        }
-      }
     }
 
     @Override

@@ -84,8 +84,8 @@ class ClientCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"drain c1 URL", "drain c1 --cancel URL"})
-  void drainIsRepeatedAfterAnUnknownOutcome(String line) {
+  @ValueSource(strings = {"drain c1 URL", "drain c1 --cancel URL", "finalize-upgrade URL"})
+  void idempotentWriteIsRepeatedAfterAnUnknownOutcome(String line) {
     services.drainFailures.addAll(List.of(Reason.OUTCOME_UNKNOWN, Reason.OUTCOME_UNKNOWN));
     CommandResult result = runCommand(line);
     assertEquals(0, result.exitCode(), result.error());

@@ -22,6 +22,7 @@ import org.netquorum.api.DrainResponse;
 import org.netquorum.api.Event;
 import org.netquorum.api.EventPage;
 import org.netquorum.api.EventServiceGrpc;
+import org.netquorum.api.FinalizeUpgradeResponse;
 import org.netquorum.api.GetHistoryRequest;
 import org.netquorum.api.Hop;
 import org.netquorum.api.InventoryServiceGrpc;
@@ -62,7 +63,7 @@ final class StubServices {
   /** Replies that replace the fixed ones, by their request; null selects the fixed one. */
   volatile Function<Object, Object> replyOverride = _ -> null;
 
-  /** The reasons with which the next drain calls fail. */
+  /** The reasons with which the next drains and finalizations fail. */
   final Queue<Reason> drainFailures = new ConcurrentLinkedQueue<>();
 
   /** Returns the future whose completion releases the reply to a request. */
@@ -76,6 +77,12 @@ final class StubServices {
             bindMethod(ClusterServiceGrpc.getGetStatusMethod(), request -> createStatus()),
             bindTruncatedBackup(),
             bindMethod(ClusterServiceGrpc.getDrainMethod(), request -> answerDrain()),
+            bindMethod(
+                ClusterServiceGrpc.getFinalizeUpgradeMethod(),
+                _ -> {
+                  answerDrain();
+                  return FinalizeUpgradeResponse.getDefaultInstance();
+                }),
             bindMethod(QuorumServiceGrpc.getGetQuorumsMethod(), request -> createQuorums()),
             bindMethod(
                 QuorumServiceGrpc.getSetQuorumMethod(),
