@@ -6,7 +6,9 @@ import java.util.function.Supplier;
 import org.netquorum.api.Reason;
 import org.netquorum.client.NetquorumException;
 
-/** Repeats the operator's writes for which a second attempt is harmless. The client repeats none. */
+/**
+ * Repeats the operator's writes for which a second attempt is harmless. The client repeats none.
+ */
 final class IdempotentCalls {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 

@@ -97,6 +97,30 @@ class PreemptionPlanningTest {
         Reason.STALE_VIEW, submitReserve("gold", "ab", 100, createOptions(0), 1000, isDryRun));
   }
 
+  /** WRONG-909. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inventoryChangeDuringAHoldDoesNotRepeatThePreemption(boolean isResize) {
+    startCluster("a b 100 10", "b c 100 10");
+    reservePath("victim", "ab", 90, 7, 1000);
+    if (isResize) {
+      reservePath("winner", "ab", 10, 4, 1000);
+    }
+    cluster.confirmsIngress = false;
+    var reply =
+        isResize
+            ? submitEdit("winner", 80, DemandEdit.NONE)
+            : submitReserve("winner", "ab", 80, createOptions(4), 1000, /* isDryRun= */ false);
+    cluster.advanceMillis(300);
+    assertEquals(Phase.DOWN, getRecord("victim").phase());
+    cluster.await(cluster.loadTopology(ScriptedCluster.createTopology("a b 100 10", "b c 200 10")));
+    cluster.advanceMillis(300);
+    long revision = getRecord("victim").revision();
+    cluster.confirmsIngress = true;
+    cluster.await(reply);
+    assertEquals(revision, getRecord("victim").revision());
+  }
+
   // WRONG-671
 
   @Test

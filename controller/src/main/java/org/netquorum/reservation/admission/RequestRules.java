@@ -453,7 +453,8 @@ final class RequestRules {
         }
       }
     }
-    if (!isSearchUsable(request) || demand.findAccessPortOnLink(state.getInventory()) >= 0) {
+    if (!isSearchUsable(pending, request)
+        || demand.findAccessPortOnLink(state.getInventory()) >= 0) {
       return Outcome.CONFLICT;
     }
     if (request.hasRefusal()) {
@@ -569,7 +570,7 @@ final class RequestRules {
       PendingProposal pending, Request request, Resize resize, boolean isAwaited) {
     ReservationRecord record = resize.record();
     // A search is valid only for the demand for which it was made.
-    if (!isSearchUsable(request)
+    if (!isSearchUsable(pending, request)
         || !hasSameDemand(request, record)
         || (resize.needsStandby()
             && request.getCandidatesList().stream()
@@ -647,13 +648,13 @@ final class RequestRules {
   }
 
   /**
-   * After a rejected attempt, the origin's inventory is as new as the request, and later changes
-   * are concurrent with it. {@link PathRules} checks each candidate against those. Links that are
-   * full now prove no refusal in another inventory.
+   * After a rejected attempt, or once a preemption has begun, the origin's inventory is as new as
+   * the request, and later changes are concurrent with it. {@link PathRules} checks each candidate
+   * against those. Links that are full now prove no refusal in another inventory.
    */
-  private boolean isSearchUsable(Request request) {
+  private boolean isSearchUsable(PendingProposal pending, Request request) {
     return hasCurrentInventory(request)
-        || (request.getFirstAttemptSequence() > 0
+        || ((request.getFirstAttemptSequence() > 0 || pending.preemption != null)
             && request.getRefusal().getFullLinksCount() == 0
             && !Routes.entersDrain(state.getInventory(), null, request.getCandidatesList()));
   }
