@@ -543,22 +543,37 @@ class PreemptionPlanningTest {
     assertFalse(error.getMessage().contains("fits now"), error.getMessage());
   }
 
-  @Test
-  void refusalCountsTheBandwidthOfAVictimThatCannotConfirm() {
+  @ParameterizedTest
+ @CsvSource({"61, true", "200, true", "61, false", "200, false"})
+ void refusalOmitsTheBandwidthOfAVictimThatCannotConfirm(long bandwidthMbps, boolean isDryRun) {
     startCluster("x a 100 10", "a b 100 10");
     reservePath("stuck", "xb", 40, 7, 1000);
     reservePath("bulk", "ab", 30, 7, 1000);
     stopAnswers("x");
     cluster.await(submitReserve("gold", "ab", 60, createOptions(0), 1000, true));
-    cluster.assertRefused(
-        Reason.NO_CAPACITY, submitReserve("gold", "ab", 61, createOptions(0), 1000, true));
+    
     ApiException error =
         cluster.assertRefused(
-            Reason.NO_CAPACITY, submitReserve("gold", "ab", 200, createOptions(0), 1000, true));
-    expectFailure(
-        "MINOR-676",
-        "expected: <60> but was: <100>",
-        () -> assertEquals(60, error.getDetails().getMaxBandwidthMbps()));
+            Reason.NO_CAPACITY, submitReserve("gold", "ab", bandwidthMbps, createOptions(0), 1000, isDryRun));
+    assertEquals(60, error.getDetails().getMaxBandwidthMbps());
+  }
+
+  @Test
+  void refusalStatesAnotherRouteIfTheWidestHasBookingsThatCannotConfirm() {
+    startCluster("x a 100 10", "a b 100 10", "a b 50 2000");
+    reservePath("released", "xb", 40, 0, 1000);
+    reservePath("retained", "xb", 20, 0, 1000);
+    reservePath("bulk", "ab", 40, 7, 1000);
+    stopAnswers("x");
+    cluster.confirmsIngress = false;
+    cluster.release("released");
+    cluster.advanceMillis(100);
+    for (long maxDelayMicros : List.of(1000L, 2000L)) {
+      ApiException error =
+          cluster.assertRefused(
+              Reason.NO_CAPACITY, submitReserve("gold", "ab", 200, createOptions(1), maxDelayMicros, true));
+      assertEquals(maxDelayMicros == 1000 ? 40 : 50, error.getDetails().getMaxBandwidthMbps());
+    }
   }
 
   @Test

@@ -165,8 +165,7 @@ final class PreemptionPlanner {
   }
 
   private boolean isResponsive(int switchIndex) {
-    return switchStates.getSwitchState(switchIndex) != SwitchState.UNREACHABLE
-        && !switchStates.hasCondition(switchIndex, SwitchCondition.UNANSWERED_BARRIER);
+    return UnconfirmableBookings.isResponsive(switchStates, switchIndex);
   }
 
   static int[] listDirectedLinks(PathRequirement path, Route route) {

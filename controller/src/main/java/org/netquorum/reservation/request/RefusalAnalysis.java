@@ -1,5 +1,10 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.reservation.state.ReplicaState;
+import org.netquorum.reservation.admission.UnconfirmableBookings;
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -28,7 +33,7 @@ import org.netquorum.routing.PathResult;
 
 /**
  * Finds out why a search had no result, and what would have one. It reads the bookings and the view
- * after the refusal, and states only what still holds then. Runs on any thread.
+ * after the refusal, and states only what still holds then. One thread at a time may use it.
  */
 final class RefusalAnalysis {
   private static final int MAX_BLOCKING_LINK_COUNT = 16;
@@ -50,6 +55,11 @@ final class RefusalAnalysis {
   private final boolean countsVictims;
 
   private final PathPlanner.@Nullable Plan plan;
+
+  /** The results of {@link #readAwaitedLinks}, by directed link. */
+  private final Int2LongMap unconfirmableMbpsByLink = new Int2LongOpenHashMap(0);
+
+  private int[] awaitedLinks = {};
 
   /** {@code plan} is that of the refused attempt. */
   RefusalAnalysis(PathPlanner planner, WriteSearch search, PathPlanner.@Nullable Plan plan) {
@@ -83,8 +93,13 @@ final class RefusalAnalysis {
 
   private boolean hasBandwidth(int link, PathRequirement path) {
     return countsVictims
-        ? bookings.hasCapacityAfterPreemption(link, path, path.getPriority() + 1)
+        ? hasAttainableBandwidth(link, path) && (!path.isBidirectional() || hasAttainableBandwidth(link ^ 1, path))
         : bookings.hasCapacity(link, path);
+  }
+
+  private boolean hasAttainableBandwidth(int link, PathRequirement path) {
+    return bookings.getAttainableMbps(link, path.stored(), path.getPriority() + 1) - unconfirmableMbpsByLink.get(link)
+        >= path.bandwidthMbps();
   }
 
   private boolean canAddPath(int link, PathRequirement path) {
@@ -134,9 +149,38 @@ final class RefusalAnalysis {
             : cause);
   }
 
-  /** {@code reason} is {@code NO_PATH} or {@code NO_CAPACITY}. */
-  ApiException createExplainedError(Reason reason) {
+  /**
+   * {@code reason} is {@code NO_PATH} or {@code NO_CAPACITY}. Returns null if it must be repeated
+   * after {@link #readAwaitedLinks}.
+   */
+  @Nullable ApiException createExplainedError(Reason reason) {
     return reason == Reason.NO_PATH ? explainMissingPath() : explainMissingCapacity();
+  }
+
+  /** Returns whether the figures have awaited the records of a link. State thread only. */
+  boolean readAwaitedLinks(ReplicaState state) {
+    int[] links = awaitedLinks;
+    awaitedLinks = new int[0];
+    for (int link : links) {
+      unconfirmableMbpsByLink.put(
+          link, UnconfirmableBookings.sumMbps(state, planner.getSwitchStates(), link, search.getRequirement()));
+    }
+    return links.length > 0;
+  }
+
+  /** Returns the unread directions of {@code links} whose victims may be unable to confirm. */
+  private int[] findAwaitedLinks(int[] links, long bandwidthMbps) {
+    PathRequirement path = search.getRequirement();
+    int[] unread =
+        Arrays.stream(links)
+            .flatMap(link -> path.isBidirectional() ? IntStream.of(link, link ^ 1) : IntStream.of(link))
+            .filter(link -> !unconfirmableMbpsByLink.containsKey(link) && !bookings.hasCapacity(link, bandwidthMbps, path.heldPaths()))
+            .toArray();
+    return unread.length == 0
+            || IntStream.range(0, inventory.getSwitchCount())
+                .allMatch(index -> inventory.isSwitchRemoved(index) || UnconfirmableBookings.isResponsive(planner.getSwitchStates(), index))
+        ? new int[0]
+        : unread;
   }
 
   private ApiException explainMissingPath() {
@@ -213,7 +257,7 @@ final class RefusalAnalysis {
         .orElse(null);
   }
 
-  private ApiException explainMissingCapacity() {
+  private @Nullable ApiException explainMissingCapacity() {
     // Bisects between a bandwidth that fits and one that does not.
     int[] widest = null;
     long fittingMbps = 0;
@@ -225,6 +269,12 @@ final class RefusalAnalysis {
         fittingMbps = testedMbps;
       } else {
         refusedMbps = testedMbps;
+      }
+    }
+    if (countsVictims && widest != null) {
+      awaitedLinks = findAwaitedLinks(widest, fittingMbps);
+      if (awaitedLinks.length > 0) {
+        return null;
       }
     }
     if (fittingMbps == search.bandwidthMbps() && countsVictims) {
@@ -319,8 +369,7 @@ final class RefusalAnalysis {
     PathRequirement path = getRequirement(bandwidthMbps);
     boolean fitsForward =
         countsVictims
-            ? bookings.getAttainableMbps(link, path.stored(), path.getPriority() + 1)
-                >= bandwidthMbps
+            ? hasAttainableBandwidth(link, path)
             : bookings.hasCapacity(link, bandwidthMbps, path.heldPaths());
     return fitsForward && !hasBandwidth(link, path) ? link ^ 1 : link;
   }

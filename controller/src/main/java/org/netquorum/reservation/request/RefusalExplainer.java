@@ -1,5 +1,6 @@
 package org.netquorum.reservation.request;
 
+import org.netquorum.reservation.state.ReservationStateMachine;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
@@ -25,12 +26,14 @@ final class RefusalExplainer {
 
   private final Scheduler stateThread;
   private final WorkScheduler<Job> searches;
+  private final ReservationStateMachine state;
   private int runningCount;
 
   /** The time by which the searches so far are within their share. */
   private long chargedUntilNanos = Long.MIN_VALUE;
 
-  RefusalExplainer(Scheduler stateThread, WorkScheduler<Job> searches) {
+  RefusalExplainer(Scheduler stateThread, WorkScheduler<Job> searches, ReservationStateMachine state) {
+ this.state = state;
     this.stateThread = stateThread;
     this.searches = searches;
   }
@@ -44,14 +47,12 @@ final class RefusalExplainer {
             || chargedUntilNanos > nowNanos + TIME_SHARE_DIVISOR * TIMEOUT_NANOS)) {
       return CompletableFuture.completedFuture(analysis.createPlainError(reason));
     }
-    var job = new AnalysisJob(analysis, reason, isDryRun, nowNanos);
+    var job = new AnalysisJob(analysis, reason, client, isDryRun, nowNanos);
     if (!isDryRun) {
       runningCount++;
       stateThread.schedule(TIMEOUT_NANOS, job::completeResult);
     }
-    if (!searches.trySubmit(WorkClass.RETRY, client, job)) {
-      job.onShed();
-    }
+    job.submitJob();
     return job.result;
   }
 
@@ -60,34 +61,47 @@ final class RefusalExplainer {
 
     private final RefusalAnalysis analysis;
     private final Reason reason;
-    private final boolean isDryRun;
+    private final ClientId client;
+ private final boolean isDryRun;
     private final long deadlineNanos;
     private volatile @Nullable ApiException explained;
     private long searchNanos;
 
-    AnalysisJob(RefusalAnalysis analysis, Reason reason, boolean isDryRun, long nowNanos) {
+    AnalysisJob(RefusalAnalysis analysis, Reason reason, ClientId client, boolean isDryRun, long nowNanos) {
+ this.client = client;
       this.analysis = analysis;
       this.reason = reason;
       this.isDryRun = isDryRun;
       deadlineNanos = nowNanos + (isDryRun ? WorkScheduler.MAX_DELAY_NANOS : TIMEOUT_NANOS);
     }
 
-    @Override
-    public void run() {
+    void submitJob() {
+      if (!searches.trySubmit(WorkClass.RETRY, client, this)) {
+        onShed();
+      }
+    }
+
+    @Override public void run() {
       long startNanos = stateThread.getNanos();
       explained =
-          SearchBudget.runWithinBudget(
+          SearchBudget.<@Nullable ApiException>runWithinBudget(
               () -> stateThread.getNanos() > deadlineNanos,
               () -> analysis.createExplainedError(reason));
-      searchNanos = Math.min(TIMEOUT_NANOS, stateThread.getNanos() - startNanos);
+      searchNanos += stateThread.getNanos() - startNanos;
     }
 
     @Override
     public void onCompleted() {
+      long startNanos = stateThread.getNanos();
+      if (startNanos < deadlineNanos && analysis.readAwaitedLinks(state.getState())) {
+        searchNanos += stateThread.getNanos() - startNanos;
+        submitJob();
+        return;
+      }
       if (!isDryRun) {
         runningCount--;
         chargedUntilNanos =
-            Math.max(chargedUntilNanos, stateThread.getNanos()) + TIME_SHARE_DIVISOR * searchNanos;
+            Math.max(chargedUntilNanos, stateThread.getNanos()) + TIME_SHARE_DIVISOR * Math.min(TIMEOUT_NANOS, searchNanos);
       }
       completeResult();
     }
