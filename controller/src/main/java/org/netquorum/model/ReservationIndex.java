@@ -1,5 +1,6 @@
 package org.netquorum.model;
 
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -31,6 +32,9 @@ public final class ReservationIndex {
   /** See {@link EncodedRecord#lacksStandby}. */
   private final BitSet unprotectedSlots = new BitSet();
 
+  /** See {@link #mayLackStandbyDueToDrain}. */
+  private final BitSet drainAffectedSlots = new BitSet();
+
   public ReservationIndex() {
     this(new SlotMultimap(), new SlotMultimap(), new SlotMultimap());
   }
@@ -48,6 +52,7 @@ public final class ReservationIndex {
         new ReservationIndex(slotsByLink.copy(), slotsBySource.copy(), slotsByDestination.copy());
     copy.states = states.clone();
     copy.unprotectedSlots.or(unprotectedSlots);
+ copy.drainAffectedSlots.or(drainAffectedSlots);
     return copy;
   }
 
@@ -101,6 +106,15 @@ public final class ReservationIndex {
     return unprotectedSlots.get(slot);
   }
 
+  /**
+   * Returns whether a record that lacks its standby path lost it while it crossed a drain. Snapshots
+   * omit this, so it is true after loading one. It differs between replicas, and may guide only the
+   * choice of a decision.
+   */
+  public boolean mayLackStandbyDueToDrain(int slot) {
+    return drainAffectedSlots.get(slot);
+  }
+
   public int countUnprotected() {
     return unprotectedSlots.cardinality();
   }
@@ -117,13 +131,18 @@ public final class ReservationIndex {
         + slotsByDestination.prefetchBuckets(destinations, slots);
   }
 
+  /** For a record whose history is unknown. */
+  public void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+    replaceRecord(slot, before, after, /* crossesDrain= */ _ -> true);
+  }
+
   /** Only the owner of the records calls it, for each change of {@code slot}. */
-  public void replaceRecord(
-      int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+  public void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after, Predicate<EncodedRecord> crossesDrain) {
     states = ByteArrays.grow(states, slot + 1);
     states[slot] = after == null ? NO_STATE : encodeState(after);
     if (unprotectedSlots.get(slot) != (after != null && after.lacksStandby())) {
       unprotectedSlots.flip(slot);
+      drainAffectedSlots.set(slot, unprotectedSlots.get(slot) && (before == null || crossesDrain.test(before)));
     }
     if (before != null && after == null) {
       slotsBySource.removeSlot(before.getSource(), slot);

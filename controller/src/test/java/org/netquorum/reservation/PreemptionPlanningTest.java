@@ -423,6 +423,34 @@ class PreemptionPlanningTest {
     assertEquals(revision, getRecord("bystander").revision());
   }
 
+  /** OUTAGE-895. */
+  @Test
+  void standbyPathThatAFailureHasTakenPreemptsBesideAFreeDrainedRoute() {
+    startCluster("a b 100 10", "a b 100 20", "a b 100 30", "a c 100 40", "c b 100 40");
+    reserveProtected("gold", 50);
+    reservePath("bulk", "cb", 100, 7, 40);
+    setDrained(3, true);
+    assertEquals(List.of("bulk"), simulateLinkFailure("a", 2).getDownIdsList());
+    assertEquals(List.of("bulk"), cluster.await(removeLink(2, false, true)).impact().downIds());
+    cluster.setLinkState(1, LinkState.DOWN);
+    assertEquals(List.of("bulk"), listDownIds());
+    assertArrayEquals(new int[] {6, 8}, getRecord("gold").getStandbyPath().links());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void drainOfEitherPathPreemptsNothingAlsoAfterASnapshot(int port) throws IOException {
+    startCluster("a b 100 10", "a b 100 20", "a c 100 40", "c b 100 40");
+    reserveProtected("gold", 50);
+    reservePath("bulk", "cb", 100, 7, 40);
+    setDrained(port, true);
+    assertEquals(List.of(), listDownIds());
+    assertNull(getRecord("gold").getStandbyPath());
+    cluster.reloadSnapshots();
+    cluster.advanceMillis(15_000);
+    assertEquals(List.of(), listDownIds());
+  }
+
   /** OUTAGE-890: both routes to c lead to the same victim. */
   @Test
   void standbyPathPreemptsDuringADrainWhoseEndWouldSpareNoVictim() {

@@ -1,5 +1,7 @@
 package org.netquorum.reservation.admission;
 
+import org.netquorum.model.Demand;
+import org.netquorum.inventory.Drains;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
@@ -107,15 +109,20 @@ final class PreemptionPlanner {
   /**
    * Returns the winner for a new standby path of an active {@code record}, or else for a move off a
    * path that may work. Neither enters a drain or a stale link. The search for a standby path may
-   * cross them, so that nothing is preempted while their end would give a better route.
+   * cross a stale link, so that nothing is preempted while its report would give a better route.
+   * It may likewise cross drains if one has caused the loss, since a drain preempts nothing.
    */
   Winner createOptionalWinner(MemoryBudget budget, ReservationRecord record, boolean isStandby) {
+    Drains drains = state.getInventory().getDrains();
+    boolean avoidsDrains = isStandby && !state.getIndex().mayLackStandbyDueToDrain(record.slot());
+    Demand demand = record.demand();
     return new Winner(
         record.id(),
         isStandby
             ? PathRequirement.ofProtection(record)
             : PathRequirement.ofMove(record, record.bandwidthMbps()),
         /* isRestoration= */ isStandby,
+        link -> !avoidsDrains || !drains.containsLink(link, demand.source(), demand.destination()),
         route ->
             Routes.entersDrain(state.getInventory(), record, List.of(route))
                     || !areNewLinksUp(record, route)

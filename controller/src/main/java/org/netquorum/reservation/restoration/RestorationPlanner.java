@@ -1,5 +1,6 @@
 package org.netquorum.reservation.restoration;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ final class RestorationPlanner {
    * if a full link may hide a better one from an {@code IMPROVEMENT}. {@code blockingLinks} are the
    * full links that keep a record down. {@code downReason} tells why there are no candidates, and
    * is {@code NONE} if the view cannot tell. {@code mayLeaveDampedLinks} is true if the path and
-   * all candidates have a damped link, but a preemption would give a path without one.
+   * all candidates have a damped link, but a preemption would give a path without one. {@code
+   * prefersDrain} is true if the end of a drain would spare a priority of the victims.
    */
   record Plan(
       ReservationRecord record,
@@ -57,24 +59,8 @@ final class RestorationPlanner {
       boolean mayHavePath,
       IntList blockingLinks,
       DownReason downReason,
-      boolean mayPreempt,
-      boolean mayLeaveDampedLinks) {
-    Plan(
-        ReservationRecord record,
-        List<Route> candidates,
-        boolean mayHavePath,
-        IntList blockingLinks,
-        DownReason downReason,
-        boolean mayPreempt) {
-      this(
-          record,
-          candidates,
-          mayHavePath,
-          blockingLinks,
-          downReason,
-          mayPreempt,
-          /* mayLeaveDampedLinks= */ false);
-    }
+      boolean mayPreempt, boolean mayLeaveDampedLinks, boolean prefersDrain) {
+    
 
     Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
       this(
@@ -83,7 +69,7 @@ final class RestorationPlanner {
           mayHavePath,
           IntList.of(),
           DownReason.NO_CAPACITY,
-          /* mayPreempt= */ false);
+          /* mayPreempt= */ false, /* mayLeaveDampedLinks= */ false, /* prefersDrain= */ false);
     }
 
     boolean hasNewStandby() {
@@ -97,9 +83,7 @@ final class RestorationPlanner {
           mayHavePath,
           blockingLinks,
           downReason,
-          mayPreempt,
-          mayLeaveDampedLinks);
-    }
+          mayPreempt, mayLeaveDampedLinks, prefersDrain); }
   }
 
   /** Why the records of a batch need a search. */
@@ -191,13 +175,19 @@ final class RestorationPlanner {
 
   private Plan planProtection(LinkBookings bookings, ReservationRecord record) {
     List<Route> pairs = planner.getStandbyPlanner().planProtection(bookings, record);
-    return new Plan(
-        record,
-        pairs,
+    Route preemptive = pairs.isEmpty() ? findPreemptivePair(bookings, record) : null;
+    boolean prefersDrain = preemptive != null && Routes.entersDrain(bookings.getInventory(), record, List.of(preemptive));
+    return new Plan( record, pairs,
         /* mayHavePath= */ false,
         IntList.of(),
         DownReason.NO_CAPACITY,
-        pairs.isEmpty() && mayPreemptForStandby(bookings, record));
+        preemptive != null && (!prefersDrain || fitsOutsideDrains(bookings, record)),
+        /* mayLeaveDampedLinks= */ false, prefersDrain);
+  }
+
+  private boolean fitsOutsideDrains(LinkBookings bookings, ReservationRecord record) {
+    DemandLinks links = planner.getDemandLinks(bookings.getInventory(), record.demand());
+    return fitsAfterPreemption(bookings, record, PathRequirement.ofProtection(record), /* isRestoration= */ true, link -> !links.isRestricted(link));
   }
 
   /** The primary path comes first. A rejected standby path goes even if the primary one stays. */
@@ -229,12 +219,10 @@ final class RestorationPlanner {
     return new Plan(record, search.candidates(), search.excludedFull());
   }
 
-  /** The leader refuses a route across a drain, so this spares it the proposal. */
-  private boolean mayPreemptForStandby(LinkBookings bookings, ReservationRecord record) {
+  /** Returns the pair with the lowest victims, which may cross a drain, or null. */ private @Nullable Route findPreemptivePair(LinkBookings bookings, ReservationRecord record) {
     PathRequirement path = PathRequirement.ofProtection(record);
     if (record.getStandbyPath() != null
-        || !fitsAfterPreemption(bookings, record, path, /* isRestoration= */ true)) {
-      return false;
+        || !fitsAfterPreemption(bookings, record, path, /* isRestoration= */ true)) { return null;
     }
     PreemptiveSearch.Result found =
         new PreemptiveSearch()
@@ -242,8 +230,7 @@ final class RestorationPlanner {
                 bookings,
                 path,
                 fits -> planner.findFreshRoute(bookings, path, fits, /* isRestoration= */ true));
-    return found != null
-        && !Routes.entersDrain(bookings.getInventory(), record, List.of(found.route()));
+    return found == null ? null : found.route();
   }
 
   /** Only selects the changes to propose. The leader plans and checks the preemption. */
@@ -299,8 +286,7 @@ final class RestorationPlanner {
                   bookings,
                   record,
                   PathRequirement.ofMove(record, record.bandwidthMbps()),
-                  /* isRestoration= */ true),
-          mayLeaveDampedLinks);
+                  /* isRestoration= */ true), mayLeaveDampedLinks, /* prefersDrain= */ false);
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();
@@ -313,8 +299,7 @@ final class RestorationPlanner {
         isRetry && restoration.excludedFull(),
         IntList.of(),
         DownReason.NO_CAPACITY,
-        isRetry && mayPreemptOutsideDrains(bookings, record, candidates),
-        mayLeaveDampedLinks);
+        isRetry && mayPreemptOutsideDrains(bookings, record, candidates), mayLeaveDampedLinks, /* prefersDrain= */ false);
   }
 
   private boolean mayLeaveDampedLinks(

@@ -791,7 +791,9 @@ public final class Restorer
     RestorationAction action = pathHealth.selectAction(plan.record());
     Restore.Change.Builder change = startChange(plan.record(), action).setChangesStandby(true);
     if (plan.candidates().isEmpty()) {
-      return action.cause() == DecisionCause.PROTECTION && mayPreemptWhileActive(plan)
+      // The leader would refuse it, since a drain preempts nothing.
+      boolean awaitsDrain = plan.prefersDrain() && state.getIndex().mayLackStandbyDueToDrain(plan.record().slot());
+      return action.cause() == DecisionCause.PROTECTION && !awaitsDrain && mayPreemptWhileActive(plan)
           ? change.setMayPreempt(true).build()
           : null;
     }

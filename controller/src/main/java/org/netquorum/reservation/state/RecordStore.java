@@ -1,5 +1,6 @@
 package org.netquorum.reservation.state;
 
+import org.netquorum.inventory.Drains;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -365,11 +366,17 @@ final class RecordStore {
    * allocates and releases the labels and the shared rules.
    */
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
-    index.replaceRecord(slot, before, after);
+    index.replaceRecord(slot, before, after, this::crossesDrain);
     replaceUnindexed(slot, before, after);
     if (listener != null) {
       listener.onRecordReplaced(before, after);
     }
+  }
+
+  private boolean crossesDrain(EncodedRecord record) {
+    Drains drains = bookings.getInventory().getDrains();
+    return !drains.isEmpty()
+        && record.decode().listCurrentPaths().stream().anyMatch(path -> drains.crossesDrain(path.links()));
   }
 
   private void replaceUnindexed(
