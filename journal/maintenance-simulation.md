@@ -58,4 +58,5 @@ A mutant that searches with all lower priorities at once also survived 40 seeds:
 ## What it leaves out
 
 Table limits, Ethernet services, excluded regions, removals of switches, dry runs, `simulate`, lasting unreachable switches, and writes or flaps that continue during a check. So it cannot find WRONG-670, WRONG-672, OUTAGE-684, OUTAGE-686 or OUTAGE-891.
-It accepts that a standby path waits for a drain whose end would spare a priority, and that a failed search for one is repeated only after 10 s. Both are deliberate.
+It does not know why a standby path was lost, so it accepts any wait for a drain whose end would spare a priority, and missed [OUTAGE-895](bugs/OUTAGE-895-free-drained-route-prevents-preemption.md).
+It also accepts that freed bandwidth gives a standby path only after up to 10 s, as the manual says.

@@ -18,8 +18,15 @@
 | `simulate` with victims or releases at unreachable sources | Counted them as free; fixed |
 | The wait for unconfirmed releases | Had its own requirement, without the standby path; fixed |
 | The figure beside more than 1,024 victims | Exact, since that [limit is gone](../mass-preemption.md#no-limit-of-victims) |
-| The figure beside victims that cannot confirm | Still approximate |
+| The figure beside victims that cannot confirm | Fixed later; see below |
 
-**What remains,** noted during the fix. The figure comes from the bookings, which do not show that a victim cannot confirm. Beside such a victim of 40 Mbit/s, a refusal states 100 although only 60 are admitted.
-An exact figure needs the records of all unresponsive switches, which only the state thread may read. In a partition that would cost it milliseconds per refusal, by estimate, so it was not built.
-Expected failure: `PreemptionPlanningTest.refusalCountsTheBandwidthOfAVictimThatCannotConfirm`.
+## Victims that cannot confirm
+
+The figure came from the bookings, which do not show that a victim cannot confirm. Beside such a victim of 40 Mbit/s, a refusal stated 100 although only 60 were admitted.
+I first assumed that an exact figure needs the records of all unresponsive switches, which only the state thread may read. It needs only those of the links on which the widest path counts on victims.
+
+**Fix.** If any switch is unresponsive, the analysis returns those links to the state thread, which sums their `UnconfirmableBookings`. It then repeats, until its widest path has no unread link.
+
+**Tests.** `refusalOmitsTheBandwidthOfAVictimThatCannotConfirm`, `refusalStatesAnotherRouteIfTheWidestHasBookingsThatCannotConfirm`.
+
+**Cost,** not timed. A figure that counts on victims tests every switch, off the state thread. Beside an unresponsive one, the state thread visits the records of those links once per refusal. For real writes, that is part of the figures' tenth of a thread.

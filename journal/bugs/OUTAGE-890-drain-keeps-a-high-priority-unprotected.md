@@ -5,7 +5,7 @@
 **Cause.** A missing standby path waits if its best route crosses a drain, so that [maintenance costs no victim](OUTAGE-675-low-priority-keeps-standby-bandwidth.md). "Best" included the delay.
 So it also waited for a shorter route that needed victims of the same priority, often the same ones.
 
-**Fix.** For each priority of victims, `StandbyPlanner.findFreshRoute` prefers a pair outside the drains. The reservation waits only if the end of a drain would spare that whole priority.
+**Fix.** For each priority of victims, `StandbyPlanner.findFreshRoute` prefers a pair outside the drains. The reservation waits only if the end of a drain would spare that whole priority, and [a drain has caused its loss](OUTAGE-895-free-drained-route-prevents-preemption.md).
 
 **Test.** `PreemptionPlanningTest.standbyPathPreemptsDuringADrainWhoseEndWouldSpareNoVictim`.
 

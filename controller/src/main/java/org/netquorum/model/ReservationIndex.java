@@ -1,10 +1,10 @@
 package org.netquorum.model;
 
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public final class ReservationIndex {
         new ReservationIndex(slotsByLink.copy(), slotsBySource.copy(), slotsByDestination.copy());
     copy.states = states.clone();
     copy.unprotectedSlots.or(unprotectedSlots);
- copy.drainAffectedSlots.or(drainAffectedSlots);
+    copy.drainAffectedSlots.or(drainAffectedSlots);
     return copy;
   }
 
@@ -107,9 +107,9 @@ public final class ReservationIndex {
   }
 
   /**
-   * Returns whether a record that lacks its standby path lost it while it crossed a drain. Snapshots
-   * omit this, so it is true after loading one. It differs between replicas, and may guide only the
-   * choice of a decision.
+   * Returns whether a record that lacks its standby path lost it while it crossed a drain.
+   * Snapshots omit this, so it is true after loading one. It differs between replicas, and may
+   * guide only the choice of a decision.
    */
   public boolean mayLackStandbyDueToDrain(int slot) {
     return drainAffectedSlots.get(slot);
@@ -132,17 +132,23 @@ public final class ReservationIndex {
   }
 
   /** For a record whose history is unknown. */
-  public void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
+  public void replaceRecord(
+      int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
     replaceRecord(slot, before, after, /* crossesDrain= */ _ -> true);
   }
 
   /** Only the owner of the records calls it, for each change of {@code slot}. */
-  public void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after, Predicate<EncodedRecord> crossesDrain) {
+  public void replaceRecord(
+      int slot,
+      @Nullable EncodedRecord before,
+      @Nullable EncodedRecord after,
+      Predicate<EncodedRecord> crossesDrain) {
     states = ByteArrays.grow(states, slot + 1);
     states[slot] = after == null ? NO_STATE : encodeState(after);
     if (unprotectedSlots.get(slot) != (after != null && after.lacksStandby())) {
       unprotectedSlots.flip(slot);
-      drainAffectedSlots.set(slot, unprotectedSlots.get(slot) && (before == null || crossesDrain.test(before)));
+      drainAffectedSlots.set(
+          slot, unprotectedSlots.get(slot) && (before == null || crossesDrain.test(before)));
     }
     if (before != null && after == null) {
       slotsBySource.removeSlot(before.getSource(), slot);

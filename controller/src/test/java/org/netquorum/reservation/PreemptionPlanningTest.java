@@ -451,13 +451,33 @@ class PreemptionPlanningTest {
     assertEquals(List.of(), listDownIds());
   }
 
+  @Test
+  void standbyPathAwaitsAnUnrelatedDrainAfterASnapshot() throws IOException {
+    startCluster("a b 100 10", "a b 100 20", "a b 100 30", "a c 100 40", "c b 100 40");
+    reserveProtected("gold", 50);
+    reservePath("bulk", "cb", 100, 7, 40);
+    setDrained(3, true);
+    cluster.setLinkState(3, LinkState.DOWN);
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(1000);
+    cluster.reloadSnapshots();
+    cluster.setLinkState(3, LinkState.UP);
+    expectFailure(
+        "MINOR-895",
+        "expected: <[bulk]> but was: <[]>",
+        () -> assertEquals(List.of("bulk"), listDownIds()));
+
+    cluster.await(submitEdit("gold", 0, PROTECT));
+    assertEquals(List.of("bulk"), listDownIds());
+  }
+
   /** OUTAGE-890: both routes to c lead to the same victim. */
   @Test
   void standbyPathPreemptsDuringADrainWhoseEndWouldSpareNoVictim() {
     startCluster("a b 100 10", "a c 100 20", "a c 100 30", "c b 100 20");
-    setDrained(2, true);
     reserveProtected("gold", 50);
     cluster.setLinkState(2, LinkState.DOWN);
+    setDrained(2, true);
     cluster.advanceMillis(1000);
     reservePath("bulk", "cb", 100, 7, 20);
     cluster.setLinkState(2, LinkState.UP);
@@ -572,17 +592,18 @@ class PreemptionPlanningTest {
   }
 
   @ParameterizedTest
- @CsvSource({"61, true", "200, true", "61, false", "200, false"})
- void refusalOmitsTheBandwidthOfAVictimThatCannotConfirm(long bandwidthMbps, boolean isDryRun) {
+  @CsvSource({"61, true", "200, true", "61, false", "200, false"})
+  void refusalOmitsTheBandwidthOfAVictimThatCannotConfirm(long bandwidthMbps, boolean isDryRun) {
     startCluster("x a 100 10", "a b 100 10");
     reservePath("stuck", "xb", 40, 7, 1000);
     reservePath("bulk", "ab", 30, 7, 1000);
     stopAnswers("x");
     cluster.await(submitReserve("gold", "ab", 60, createOptions(0), 1000, true));
-    
+
     ApiException error =
         cluster.assertRefused(
-            Reason.NO_CAPACITY, submitReserve("gold", "ab", bandwidthMbps, createOptions(0), 1000, isDryRun));
+            Reason.NO_CAPACITY,
+            submitReserve("gold", "ab", bandwidthMbps, createOptions(0), 1000, isDryRun));
     assertEquals(60, error.getDetails().getMaxBandwidthMbps());
   }
 
@@ -599,7 +620,8 @@ class PreemptionPlanningTest {
     for (long maxDelayMicros : List.of(1000L, 2000L)) {
       ApiException error =
           cluster.assertRefused(
-              Reason.NO_CAPACITY, submitReserve("gold", "ab", 200, createOptions(1), maxDelayMicros, true));
+              Reason.NO_CAPACITY,
+              submitReserve("gold", "ab", 200, createOptions(1), maxDelayMicros, true));
       assertEquals(maxDelayMicros == 1000 ? 40 : 50, error.getDetails().getMaxBandwidthMbps());
     }
   }

@@ -1,7 +1,5 @@
 package org.netquorum.reservation.admission;
 
-import org.netquorum.model.Demand;
-import org.netquorum.inventory.Drains;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
@@ -13,11 +11,11 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
+import org.netquorum.model.Demand;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.ReservationRecord;
-import org.netquorum.model.SwitchCondition;
-import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.MemoryBudget;
@@ -109,8 +107,8 @@ final class PreemptionPlanner {
   /**
    * Returns the winner for a new standby path of an active {@code record}, or else for a move off a
    * path that may work. Neither enters a drain or a stale link. The search for a standby path may
-   * cross a stale link, so that nothing is preempted while its report would give a better route.
-   * It may likewise cross drains if one has caused the loss, since a drain preempts nothing.
+   * cross a stale link, so that nothing is preempted while its report would give a better route. It
+   * may likewise cross drains if one has caused the loss, since a drain preempts nothing.
    */
   Winner createOptionalWinner(MemoryBudget budget, ReservationRecord record, boolean isStandby) {
     Drains drains = state.getInventory().getDrains();

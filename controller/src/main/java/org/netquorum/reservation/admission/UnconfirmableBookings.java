@@ -40,7 +40,8 @@ public final class UnconfirmableBookings {
                     record.getPriority() <= path.getPriority()
                         && LinkVictims.reservesLink(record, link, state.getInventory(), _ -> false);
                 sumMbps[0] +=
-                    LinkVictims.getBookedMbps(record, link) - (isRetained ? record.getBandwidthMbps() : 0);
+                    LinkVictims.getBookedMbps(record, link)
+                        - (isRetained ? record.getBandwidthMbps() : 0);
               }
             });
     return sumMbps[0];

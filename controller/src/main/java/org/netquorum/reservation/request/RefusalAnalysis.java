@@ -1,16 +1,14 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.reservation.state.ReplicaState;
-import org.netquorum.reservation.admission.UnconfirmableBookings;
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.BlockingLink;
@@ -23,8 +21,10 @@ import org.netquorum.model.SwitchState;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.DemandLinks;
 import org.netquorum.reservation.PathPlanner;
+import org.netquorum.reservation.admission.UnconfirmableBookings;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.PathRequirement;
+import org.netquorum.reservation.state.ReplicaState;
 import org.netquorum.reservation.state.Routes;
 import org.netquorum.reservation.state.SwitchShortage;
 import org.netquorum.reservation.wire.Route;
@@ -93,12 +93,14 @@ final class RefusalAnalysis {
 
   private boolean hasBandwidth(int link, PathRequirement path) {
     return countsVictims
-        ? hasAttainableBandwidth(link, path) && (!path.isBidirectional() || hasAttainableBandwidth(link ^ 1, path))
+        ? hasAttainableBandwidth(link, path)
+            && (!path.isBidirectional() || hasAttainableBandwidth(link ^ 1, path))
         : bookings.hasCapacity(link, path);
   }
 
   private boolean hasAttainableBandwidth(int link, PathRequirement path) {
-    return bookings.getAttainableMbps(link, path.stored(), path.getPriority() + 1) - unconfirmableMbpsByLink.get(link)
+    return bookings.getAttainableMbps(link, path.stored(), path.getPriority() + 1)
+            - unconfirmableMbpsByLink.get(link)
         >= path.bandwidthMbps();
   }
 
@@ -163,7 +165,9 @@ final class RefusalAnalysis {
     awaitedLinks = new int[0];
     for (int link : links) {
       unconfirmableMbpsByLink.put(
-          link, UnconfirmableBookings.sumMbps(state, planner.getSwitchStates(), link, search.getRequirement()));
+          link,
+          UnconfirmableBookings.sumMbps(
+              state, planner.getSwitchStates(), link, search.getRequirement()));
     }
     return links.length > 0;
   }
@@ -173,12 +177,17 @@ final class RefusalAnalysis {
     PathRequirement path = search.getRequirement();
     int[] unread =
         Arrays.stream(links)
-            .flatMap(link -> path.isBidirectional() ? IntStream.of(link, link ^ 1) : IntStream.of(link))
-            .filter(link -> !unconfirmableMbpsByLink.containsKey(link) && !bookings.hasCapacity(link, bandwidthMbps, path.heldPaths()))
+            .flatMap(
+                link -> path.isBidirectional() ? IntStream.of(link, link ^ 1) : IntStream.of(link))
+            .filter(link ->
+                !unconfirmableMbpsByLink.containsKey(link)
+                    && !bookings.hasCapacity(link, bandwidthMbps, path.heldPaths()))
             .toArray();
     return unread.length == 0
             || IntStream.range(0, inventory.getSwitchCount())
-                .allMatch(index -> inventory.isSwitchRemoved(index) || UnconfirmableBookings.isResponsive(planner.getSwitchStates(), index))
+                .allMatch(index ->
+                    inventory.isSwitchRemoved(index)
+                        || UnconfirmableBookings.isResponsive(planner.getSwitchStates(), index))
         ? new int[0]
         : unread;
   }

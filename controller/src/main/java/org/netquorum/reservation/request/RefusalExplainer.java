@@ -1,10 +1,10 @@
 package org.netquorum.reservation.request;
 
-import org.netquorum.reservation.state.ReservationStateMachine;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.api.ApiException;
 import org.netquorum.api.Reason;
+import org.netquorum.reservation.state.ReservationStateMachine;
 import org.netquorum.routing.SearchBudget;
 import org.netquorum.runtime.ClientId;
 import org.netquorum.runtime.Job;
@@ -32,8 +32,9 @@ final class RefusalExplainer {
   /** The time by which the searches so far are within their share. */
   private long chargedUntilNanos = Long.MIN_VALUE;
 
-  RefusalExplainer(Scheduler stateThread, WorkScheduler<Job> searches, ReservationStateMachine state) {
- this.state = state;
+  RefusalExplainer(
+      Scheduler stateThread, WorkScheduler<Job> searches, ReservationStateMachine state) {
+    this.state = state;
     this.stateThread = stateThread;
     this.searches = searches;
   }
@@ -62,13 +63,14 @@ final class RefusalExplainer {
     private final RefusalAnalysis analysis;
     private final Reason reason;
     private final ClientId client;
- private final boolean isDryRun;
+    private final boolean isDryRun;
     private final long deadlineNanos;
     private volatile @Nullable ApiException explained;
     private long searchNanos;
 
-    AnalysisJob(RefusalAnalysis analysis, Reason reason, ClientId client, boolean isDryRun, long nowNanos) {
- this.client = client;
+    AnalysisJob(
+        RefusalAnalysis analysis, Reason reason, ClientId client, boolean isDryRun, long nowNanos) {
+      this.client = client;
       this.analysis = analysis;
       this.reason = reason;
       this.isDryRun = isDryRun;
@@ -81,7 +83,8 @@ final class RefusalExplainer {
       }
     }
 
-    @Override public void run() {
+    @Override
+    public void run() {
       long startNanos = stateThread.getNanos();
       explained =
           SearchBudget.<@Nullable ApiException>runWithinBudget(
@@ -101,7 +104,8 @@ final class RefusalExplainer {
       if (!isDryRun) {
         runningCount--;
         chargedUntilNanos =
-            Math.max(chargedUntilNanos, stateThread.getNanos()) + TIME_SHARE_DIVISOR * Math.min(TIMEOUT_NANOS, searchNanos);
+            Math.max(chargedUntilNanos, stateThread.getNanos())
+                + TIME_SHARE_DIVISOR * Math.min(TIMEOUT_NANOS, searchNanos);
       }
       completeResult();
     }

@@ -60,7 +60,8 @@ public final class WriteDispatcher implements DecisionListener {
   public WriteDispatcher(WriteContext context, IntSupplier memberCount, RandomGenerator random) {
     this.context = context;
     lastAttemptId = random.nextInt();
-    explainer = new RefusalExplainer(context.stateThread(), context.longSearches(), context.state());
+    explainer =
+        new RefusalExplainer(context.stateThread(), context.longSearches(), context.state());
     freshViewWaits = new FreshViewWaits(context.stateThread(), context.planner());
     takeovers = new RecentTakeovers(context.stateThread(), () -> windowSize);
     switchLimits = new SwitchLimits(context.planner().getSwitchStates(), () -> windowSize);

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.restoration;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
 import org.netquorum.model.PathVersion;
@@ -59,8 +59,9 @@ final class RestorationPlanner {
       boolean mayHavePath,
       IntList blockingLinks,
       DownReason downReason,
-      boolean mayPreempt, boolean mayLeaveDampedLinks, boolean prefersDrain) {
-    
+      boolean mayPreempt,
+      boolean mayLeaveDampedLinks,
+      boolean prefersDrain) {
 
     Plan(ReservationRecord record, List<Route> candidates, boolean mayHavePath) {
       this(
@@ -69,7 +70,9 @@ final class RestorationPlanner {
           mayHavePath,
           IntList.of(),
           DownReason.NO_CAPACITY,
-          /* mayPreempt= */ false, /* mayLeaveDampedLinks= */ false, /* prefersDrain= */ false);
+          /* mayPreempt= */ false,
+          /* mayLeaveDampedLinks= */ false,
+          /* prefersDrain= */ false);
     }
 
     boolean hasNewStandby() {
@@ -83,7 +86,10 @@ final class RestorationPlanner {
           mayHavePath,
           blockingLinks,
           downReason,
-          mayPreempt, mayLeaveDampedLinks, prefersDrain); }
+          mayPreempt,
+          mayLeaveDampedLinks,
+          prefersDrain);
+    }
   }
 
   /** Why the records of a batch need a search. */
@@ -176,18 +182,28 @@ final class RestorationPlanner {
   private Plan planProtection(LinkBookings bookings, ReservationRecord record) {
     List<Route> pairs = planner.getStandbyPlanner().planProtection(bookings, record);
     Route preemptive = pairs.isEmpty() ? findPreemptivePair(bookings, record) : null;
-    boolean prefersDrain = preemptive != null && Routes.entersDrain(bookings.getInventory(), record, List.of(preemptive));
-    return new Plan( record, pairs,
+    boolean prefersDrain =
+        preemptive != null
+            && Routes.entersDrain(bookings.getInventory(), record, List.of(preemptive));
+    return new Plan(
+        record,
+        pairs,
         /* mayHavePath= */ false,
         IntList.of(),
         DownReason.NO_CAPACITY,
         preemptive != null && (!prefersDrain || fitsOutsideDrains(bookings, record)),
-        /* mayLeaveDampedLinks= */ false, prefersDrain);
+        /* mayLeaveDampedLinks= */ false,
+        prefersDrain);
   }
 
   private boolean fitsOutsideDrains(LinkBookings bookings, ReservationRecord record) {
     DemandLinks links = planner.getDemandLinks(bookings.getInventory(), record.demand());
-    return fitsAfterPreemption(bookings, record, PathRequirement.ofProtection(record), /* isRestoration= */ true, link -> !links.isRestricted(link));
+    return fitsAfterPreemption(
+        bookings,
+        record,
+        PathRequirement.ofProtection(record),
+        /* isRestoration= */ true,
+        link -> !links.isRestricted(link));
   }
 
   /** The primary path comes first. A rejected standby path goes even if the primary one stays. */
@@ -219,10 +235,12 @@ final class RestorationPlanner {
     return new Plan(record, search.candidates(), search.excludedFull());
   }
 
-  /** Returns the pair with the lowest victims, which may cross a drain, or null. */ private @Nullable Route findPreemptivePair(LinkBookings bookings, ReservationRecord record) {
+  /** Returns the pair with the lowest victims, which may cross a drain, or null. */
+  private @Nullable Route findPreemptivePair(LinkBookings bookings, ReservationRecord record) {
     PathRequirement path = PathRequirement.ofProtection(record);
     if (record.getStandbyPath() != null
-        || !fitsAfterPreemption(bookings, record, path, /* isRestoration= */ true)) { return null;
+        || !fitsAfterPreemption(bookings, record, path, /* isRestoration= */ true)) {
+      return null;
     }
     PreemptiveSearch.Result found =
         new PreemptiveSearch()
@@ -286,7 +304,9 @@ final class RestorationPlanner {
                   bookings,
                   record,
                   PathRequirement.ofMove(record, record.bandwidthMbps()),
-                  /* isRestoration= */ true), mayLeaveDampedLinks, /* prefersDrain= */ false);
+                  /* isRestoration= */ true),
+          mayLeaveDampedLinks,
+          /* prefersDrain= */ false);
     }
     // The other controllers restore similar reservations onto the same links at the same time.
     Route route = candidates.getLast();
@@ -299,7 +319,9 @@ final class RestorationPlanner {
         isRetry && restoration.excludedFull(),
         IntList.of(),
         DownReason.NO_CAPACITY,
-        isRetry && mayPreemptOutsideDrains(bookings, record, candidates), mayLeaveDampedLinks, /* prefersDrain= */ false);
+        isRetry && mayPreemptOutsideDrains(bookings, record, candidates),
+        mayLeaveDampedLinks,
+        /* prefersDrain= */ false);
   }
 
   private boolean mayLeaveDampedLinks(

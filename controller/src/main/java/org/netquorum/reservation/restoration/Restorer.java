@@ -792,8 +792,11 @@ public final class Restorer
     Restore.Change.Builder change = startChange(plan.record(), action).setChangesStandby(true);
     if (plan.candidates().isEmpty()) {
       // The leader would refuse it, since a drain preempts nothing.
-      boolean awaitsDrain = plan.prefersDrain() && state.getIndex().mayLackStandbyDueToDrain(plan.record().slot());
-      return action.cause() == DecisionCause.PROTECTION && !awaitsDrain && mayPreemptWhileActive(plan)
+      boolean awaitsDrain =
+          plan.prefersDrain() && state.getIndex().mayLackStandbyDueToDrain(plan.record().slot());
+      return action.cause() == DecisionCause.PROTECTION
+              && !awaitsDrain
+              && mayPreemptWhileActive(plan)
           ? change.setMayPreempt(true).build()
           : null;
     }

@@ -1,6 +1,5 @@
 package org.netquorum.reservation.state;
 
-import org.netquorum.inventory.Drains;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -16,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.inventory.Drains;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.RecordBuffer;
@@ -376,7 +376,8 @@ final class RecordStore {
   private boolean crossesDrain(EncodedRecord record) {
     Drains drains = bookings.getInventory().getDrains();
     return !drains.isEmpty()
-        && record.decode().listCurrentPaths().stream().anyMatch(path -> drains.crossesDrain(path.links()));
+        && record.decode().listCurrentPaths().stream()
+            .anyMatch(path -> drains.crossesDrain(path.links()));
   }
 
   private void replaceUnindexed(

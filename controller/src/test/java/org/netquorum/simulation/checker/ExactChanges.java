@@ -2,9 +2,11 @@ package org.netquorum.simulation.checker;
 
 import static org.netquorum.simulation.checker.NetworkSnapshot.NO_VICTIMS;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.netquorum.api.Exclusions;
 import org.netquorum.api.LoadTopologyResponse;
 import org.netquorum.api.Protection;
@@ -196,17 +198,30 @@ public final class ExactChanges {
     }
   }
 
-  /** Among equal priorities, restoration may choose other winners than the reply has predicted. */
+  /**
+   * Among equal priorities, restoration may choose other winners than the reply has predicted, and
+   * those may have other victims.
+   */
   private void checkRemovalVictims() {
     if (!(call.getResponse() instanceof LoadTopologyResponse response)) {
       return;
     }
     deployment.getEvents().runFor(RESTORATION_MILLIS);
     after = new NetworkSnapshot(deployment, operator);
+    List<Integer> listedPriorities =
+        Stream.concat(response.getMovedIdsList().stream(), response.getDownIdsList().stream())
+            .map(id -> before.findReservation(id).getPriority())
+            .toList();
     for (Reservation victim : listInterrupted()) {
+      boolean hasCompetingWinners =
+          listedPriorities.stream()
+              .anyMatch(priority ->
+                  priority < victim.getPriority()
+                      && Collections.frequency(listedPriorities, priority) > 1);
       check(
-          response.getDownIdsList().stream()
-              .anyMatch(id -> before.findReservation(id).getPriority() == victim.getPriority()),
+          hasCompetingWinners
+              || response.getDownIdsList().stream()
+                  .anyMatch(id -> before.findReservation(id).getPriority() == victim.getPriority()),
           victim.getId() + " is down, but no reservation of its priority is listed");
     }
   }
