@@ -41,11 +41,11 @@ Since it starts from the state, it covers every cause at once: the backup's own 
 - A waiting request is stored as the booking that the link will have. As an increment, it would count twice for 3 s after its admission.
 - A link that only unlisted sources book causes no limit, since the lost history did not overbook it. Neither does a dry run, nor a request that would not fit at the minimum.
 
-## Retained rules
+## Retained rules (withdrawn)
 
-A listing logs the links on which the switch has unknown shared rules. The switch keeps those rules, and the trace assumes that any rule can follow them. A moved path thus lives on spare bandwidth, and a limit takes that back when a booking needs it.
-Service rules and ingress rules are never retained, so no port of the lost history gets packets. A switch whose table is three quarters full deletes its retained rules.
-The retention ends when no unlisted switch can send, and all records are confirmed or 10 s have passed.
+From commit d47b38b3, a listed switch kept its unknown transit rules until no unlisted switch could send, so that a moved path lived on spare bandwidth. The log had their links, for the trace and for drains.
+Service rules were not kept, which was thought to protect all ports. But the backup's service rules also deliver lost reservations, into any VLAN ([SECURITY-873](bugs/SECURITY-873-retained-rules-deliver-lost-service.md)).
+A lost and a moved path to one port can have the same labels, so no listed switch can pass only the second. The retention was removed.
 
 ## Measurements
 
@@ -57,7 +57,7 @@ On Open vSwitch, a source with a restored booking of 2 Mbit/s and a lost meter o
 | Its release | 20.0 |
 | The source connects | 2.2 |
 
-`RandomHistoryBreakTest` has 8 switches with links of 1,000 Mbit/s, of which up to two stay absent, and writes of up to 700. No link exceeded its capacity in 120 seeds, measured 1.5 s after the writes. Without the retained links in the trace, 4 of 20 seeds fail.
+`RandomHistoryBreakTest` has 8 switches with links of 1,000 Mbit/s, of which up to two stay absent, and writes of up to 700. No link exceeded its capacity in 120 seeds, measured 1.5 s after the writes. These runs had retained rules.
 In 25 seeds, 15 of the 360 writes that got neither `NOT_FOUND` nor `STALE_VIEW` were `OVERLOADED`.
 
 **Cost.** A write that needs a lower limit waits for two more commits and a meter. A cluster without a break pays one comparison per write, and one per installed rule.
@@ -66,6 +66,6 @@ In 25 seeds, 15 of the 360 writes that got neither `NOT_FOUND` nor `STALE_VIEW` 
 
 - Paths other than those of reserves and resizes do not wait for the limit, so their link can be overbooked until it is installed. The same holds between a switch's listing and its rule changes, and for a restarted neighbor.
 - Nothing limits per-hop paths, the links that leave an unlisted switch, more than 64 entry links, or a switch that the backup lacks, once it is added.
-- A meter drops packets of all reservations of its link. Valid ones lose packets if lost or moved traffic exceeds the limit, or if many of them burst at once at the minimum.
+- A meter drops packets of all reservations of its link. Valid ones lose packets if lost traffic exceeds the limit, or if many of them burst at once at the minimum.
 - The excess at the minimum stays withheld. A preempting request on a reached link is refused, since its victims free only its own bandwidth.
-- A moved path is still cut if it has per-hop rules, or if it shares a rule of the backup whose last path leaves.
+- A moved path is cut, unless the backup has all its rules. A lost one with such rules is delivered ([SECURITY-874](bugs/SECURITY-874-lost-path-uses-restored-rules.md)).

@@ -1,19 +1,13 @@
-# OUTAGE-751: a restore cuts a reservation that has moved since the backup (partly fixed)
+# OUTAGE-751: a restore cuts a reservation that has moved since the backup (open)
 
 **Found by** an independent model tester of the operator's tools.
 
-**How it showed.** 0 of 50 packets arrived until the source connected, 25 s later.
+**How it showed.** 0 of 50 packets arrived until the source connected, 25 s later. A tester of restores got the same from a connected source, until the destination connected.
 
-**Cause.** Each transit switch deletes its unknown shared rules when it is reconciled, although the source that uses them is not.
+**Cause.** Each transit switch deletes its unknown shared rules when it is reconciled, although the source that uses them is not. A reconciled source drops the packets of an unbooked rule until each switch of the restored path has confirmed that.
 
-**Why it stayed at first.** Until its source connects, the cluster cannot tell whether such a rule serves a restored reservation or a lost one, nor how much it carries. Keeping the rule would have turned this outage into an overbooked link.
+**Failed attempt.** Transit switches [retained those rules](../lost-traffic.md#retained-rules-withdrawn), under a limit at the source's neighbor. The tester's script then delivered 50 of 50 packets, but lost reservations reached other customers ([SECURITY-873](SECURITY-873-retained-rules-deliver-lost-service.md)).
 
-**Fix.** Transit switches [retain those rules](../lost-traffic.md#retained-rules), and a limit at the source's neighbor keeps their traffic within the spare bandwidth.
+**Why it stays.** Until its source connects, the cluster cannot tell whether such a rule serves a restored reservation or a lost one. A connected source could keep its old rule, but the transit rules behind it are deleted for that reason, and their bandwidth is not booked.
 
-**Tests.** `HistoryBreakTest.movedPathKeepsItsRulesUntilItsSourceHasLeftThem` and the two on retained rules. The tester's script on Open vSwitch delivers 50 of 50 packets.
-
-**Cost.** Those rules keep their table entries. A lost reservation of that source reaches its last switch, and is delivered if a restored one has the same egress port.
-
-**What remains.** The path loses packets if bookings take the spare bandwidth, and is cut in the [other listed cases](../lost-traffic.md#what-remains). When its source connects, that drops its packets until the restored path is confirmed, as for any unbooked rule.
-
-**Expected failure.** `HistoryBreakTest.requestThatNeedsAllBandwidthCutsAMovedPath`.
+**Expected failures.** `HistoryBreakTest.movedPathIsCutUntilItsSourceConnects` and `movedPathIsCutUntilItsDestinationConnects`.

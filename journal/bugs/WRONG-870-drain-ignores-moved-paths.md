@@ -6,7 +6,7 @@
 
 **Cause.** A drain counted only the paths of the restored records.
 
-**Fix.** If a [retained rule](../lost-traffic.md#retained-rules) or an unlisted switch can output on the element, all reservations with an unlisted ingress count as remaining.
+**Fix.** If an unlisted switch can output on the element, all reservations with an unlisted ingress count as remaining. A listed switch deletes the rules of a moved path.
 
 **Test.** `HistoryBreakTest.drainCountsTheReservationsThatMayHaveMovedOntoItsElement`.
 

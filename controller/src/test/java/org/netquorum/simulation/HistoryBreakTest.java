@@ -29,13 +29,15 @@ import org.netquorum.api.GetStatusRequest;
 import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.ListDrainsRequest;
 import org.netquorum.api.ListEventsRequest;
+import org.netquorum.api.Match;
+import org.netquorum.api.Payload;
 import org.netquorum.api.Protection;
 import org.netquorum.api.Reason;
 import org.netquorum.api.Reservation;
 import org.netquorum.api.ReservationServiceGrpc;
 import org.netquorum.api.ReservationState;
+import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
-import org.netquorum.api.Topology;
 import org.netquorum.backup.Backup;
 import org.netquorum.backup.InitialState;
 import org.netquorum.model.MeterIds;
@@ -251,16 +253,12 @@ class HistoryBreakTest extends ThreeRouteFixture {
     assertTrue(isDelivered(grown));
   }
 
-  /** OUTAGE-751. */
   @ParameterizedTest
   @EnumSource
-  void movedPathKeepsItsRulesUntilItsSourceHasLeftThem(BreakKind kind) throws IOException {
+  void movedPathIsCutUntilItsSourceConnects(BreakKind kind) throws IOException {
     Reservation moved = loseMove();
-    watched.add(moved);
     returnToSavedState(kind);
-    restartEachController();
-    assertEquals(1, getSwitch("y").getTables().listRules().size());
-    assertEquals(List.of(), losses);
+    expectFailure("OUTAGE-751", "is cut", () -> assertTrue(isDelivered(moved), "the path is cut"));
 
     getSwitch("a").setControllers(MEMBER_IDS);
     deployment.getEvents().runFor(10_000);
@@ -269,14 +267,33 @@ class HistoryBreakTest extends ThreeRouteFixture {
     assertTrue(isDelivered(moved));
   }
 
+  @Test
+  void movedPathIsCutUntilItsDestinationConnects() throws IOException {
+    Reservation moved = loseMove();
+    getSwitch("a").setControllers(MEMBER_IDS);
+    getSwitch("b").setControllers(List.of());
+    returnToSavedState(BreakKind.RESTORE);
+    expectFailure("OUTAGE-751", "is cut", () -> assertTrue(isDelivered(moved), "the path is cut"));
+
+    getSwitch("b").setControllers(MEMBER_IDS);
+    deployment.getEvents().runFor(10_000);
+    assertTrue(isDelivered(moved));
+  }
+
   /** WRONG-870. */
   @Test
   void drainCountsTheReservationsThatMayHaveMovedOntoItsElement() throws IOException {
-    loseMove();
+    Reservation moved = loseMove();
+    getSwitch("y").setControllers(List.of());
+    getSwitch("b").setControllers(List.of());
     returnToSavedState(BreakKind.RESTORE);
+    assertTrue(isDelivered(moved));
     var request = DrainElementRequest.newBuilder().setSwitch("y").setPort(2);
     call(InventoryServiceGrpc.getStartDrainMethod(), request.build());
     call(InventoryServiceGrpc.getStartDrainMethod(), request.setSwitch("z").build());
+    assertEquals(List.of(List.of("moved"), List.of("moved")), readRemainingIds());
+    getSwitch("b").setControllers(MEMBER_IDS);
+    deployment.getEvents().runFor(10_000);
     assertEquals(List.of(List.of("moved"), List.of()), readRemainingIds());
 
     getSwitch("a").setControllers(MEMBER_IDS);
@@ -292,39 +309,44 @@ class HistoryBreakTest extends ThreeRouteFixture {
         .toList();
   }
 
-  @Test
-  void requestThatNeedsAllBandwidthCutsAMovedPath() throws IOException {
-    Reservation moved = loseMove();
-    returnToSavedState(BreakKind.RESTORE);
-    reserve(createRequest("small", 50, 2000).toBuilder().setSource("y").build());
-    assertTrue(isDelivered(moved));
-    reserve(createRequest("rest", 50, 2000).toBuilder().setSource("y").build());
-    expectFailure("OUTAGE-751", "is cut", () -> assertTrue(isDelivered(moved), "the path is cut"));
+  /** SECURITY-873. The backup has the service rule of the port, but no transit rule on x. */
+  @ParameterizedTest
+  @EnumSource(names = {"IPV4", "ETHERNET"})
+  void lostPathDoesNotReachAPortThatARestoredReservationUses(Payload payload) throws IOException {
+    Reservation lost = loseServiceBesideRestoredOne(payload, /* keptSource= */ "z");
+    assertFalse(isDelivered(lost));
+    assertEquals(List.of(), getSwitch("x").getTables().listRules());
   }
 
   @Test
-  void retainedRulesDeliverNothingToAPortOfTheLostHistory() throws IOException {
+  void lostServiceReachesANewOneOverTheRulesOfTheBackup() throws IOException {
+    Reservation lost = loseServiceBesideRestoredOne(Payload.ETHERNET, /* keptSource= */ "a");
+    expectFailure("SECURITY-874", "delivers", () -> assertFalse(isDelivered(lost), "it delivers"));
+  }
+
+  /** Returns a lost service of the absent switch a, whose VLAN at b belongs to a new one. */
+  private Reservation loseServiceBesideRestoredOne(Payload payload, String keptSource)
+      throws IOException {
+    Reservation kept = reserve(createService("kept", keptSource, payload, /* vlan= */ 200));
     saveState();
-    Reservation lost = reserve(createRequest("lost", 10, 100_000));
+    Reservation lost = reserve(createService("lost", "a", payload, /* vlan= */ 100));
+    assertTrue(isDelivered(lost));
     getSwitch("a").setControllers(List.of());
     returnToSavedState(BreakKind.RESTORE);
-    assertFalse(isDelivered(lost));
+    Reservation added = reserve(createService("new", "y", payload, /* vlan= */ 100));
+    assertTrue(isDelivered(kept) && isDelivered(added));
+    return lost;
   }
 
-  @Test
-  void retainedRulesGiveTheirEntriesToNewReservations() throws IOException {
-    Topology.Builder topology = createTopology(2000);
-    topology.getNodesBuilder(3).setMaxRules(100);
-    startCluster(/* seed= */ 1, topology.build());
-    setRecoveryTime(FIRST_RECOVERY_TIME);
-    Reservation moved = loseMove();
-    returnToSavedState(BreakKind.RESTORE);
-    assertTrue(isDelivered(moved));
-    for (int index = 0; index < 58; index++) {
-      reserve(createRequest("added" + index, 1, 2000).toBuilder().setSource("y").build());
-    }
-    deployment.getEvents().runFor(3_000);
-    assertEquals(58, getSwitch("y").getTables().listRules().size());
+  private static ReserveRequest createService(String id, String source, Payload payload, int vlan) {
+    boolean isEthernet = payload == Payload.ETHERNET;
+    Match.Builder match = Match.newBuilder().setInPort(10).setVlan(vlan).setEgressPort(10);
+    return createRequest(id, 10, 100_000).toBuilder()
+        .setSource(source)
+        .setPayload(payload)
+        .setBidirectional(isEthernet)
+        .setMatch(isEthernet ? match.setEgressVlan(vlan) : match)
+        .build();
   }
 
   /** Returns a reservation that has left x for y since the saved state. Its source is absent. */

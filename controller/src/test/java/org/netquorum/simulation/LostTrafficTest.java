@@ -163,12 +163,14 @@ class LostTrafficTest extends ThreeRouteFixture {
   @Test
   void linkWithoutBookingsIsClosedForARequestThatNeedsAllBandwidth() {
     startCluster(1000);
-    reserve(createRequest("egress", "zb", 1, 3000));
+    reserve(createRequest("direct", "zb", 1000, 3000));
+    reserve(createRequest("transit", "zb", 1, 4000));
     call(
         ReservationServiceGrpc.getReleaseMethod(),
         ReleaseRequest.newBuilder().setId("grown").build());
     loseHistory(() -> grown = reserve(createRequest("lost", 900, 2000)));
-    reserve(createRequest("added", "xb", 1000, 1000));
+    assertTrue(isDelivered(grown));
+    reserve(createRequest("added", "xb", 999, 1000));
     assertTrue(findLimitRule().isDropRule());
     assertFalse(isDelivered(grown));
   }

@@ -39,9 +39,6 @@ final class LostTrafficLimiter {
   /** Outlasts the deferral of a request, so that its retry finds the limit in place. */
   private static final long DEMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** The time for the last listed sources to leave the retained rules. */
-  private static final long RETENTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   /** A new limit leaves one part in this many of the spare bandwidth to later requests. */
   private static final int SLACK_DIVISOR = 8;
 
@@ -65,8 +62,6 @@ final class LostTrafficLimiter {
   /** The entry links whose target has a free meter for each of them. */
   private final Set<EntryLink> limitableEntries = new HashSet<>();
 
-  private long retentionDeadlineNanos;
-
   LostTrafficLimiter(
       DecisionLog log,
       Scheduler scheduler,
@@ -78,7 +73,6 @@ final class LostTrafficLimiter {
     resources = tracker.getResources();
     this.switchStates = switchStates;
     state = log.getState();
-    retentionDeadlineNanos = scheduler.getNanos() + RETENTION_TIMEOUT_NANOS;
   }
 
   /** A break is the first entry of a leadership, so a leader that has seen none needs no polls. */
@@ -130,9 +124,7 @@ final class LostTrafficLimiter {
     if (!reported.isConfirmed()
         && reported.equals(state.getLostTrafficPolicy().getLimit(reported.link()))) {
       log.getWriter()
-          .addSetLostTraffic(
-              LostTrafficCodec.encodeChange(
-                  List.of(reported.withConfirmation()), /* endsRetention= */ false));
+          .addSetLostTraffic(LostTrafficCodec.encodeChange(List.of(reported.withConfirmation())));
       log.endDecision(DecisionCause.SWITCH_REPORT, pending);
     }
   }
@@ -143,21 +135,14 @@ final class LostTrafficLimiter {
     }
     long nowNanos = scheduler.getNanos();
     demandsByResource.values().removeIf(demand -> nowNanos - demand.deadlineNanos() >= 0);
-    if (tracker.hasUnlistedSource()) {
-      retentionDeadlineNanos = nowNanos + RETENTION_TIMEOUT_NANOS;
-    }
     LostTrafficPolicy policy = state.getLostTrafficPolicy();
-    boolean endsRetention =
-        policy.retainsRules()
-            && !tracker.hasUnlistedSource()
-            && (!state.hasUnconfirmedRecords() || nowNanos - retentionDeadlineNanos >= 0);
     Map<Integer, Long> limitsByLink = selectChangedLimits(policy);
-    if (endsRetention || !limitsByLink.isEmpty()) {
+    if (!limitsByLink.isEmpty()) {
       long sequence = log.getWriter().getSequence();
       List<TrafficLimit> limits = new ArrayList<>();
       limitsByLink.forEach(
           (link, mbps) -> limits.add(policy.getLimit(link).withLimit(mbps, sequence)));
-      log.getWriter().addSetLostTraffic(LostTrafficCodec.encodeChange(limits, endsRetention));
+      log.getWriter().addSetLostTraffic(LostTrafficCodec.encodeChange(limits));
       log.endDecision();
     }
   }

@@ -47,7 +47,6 @@ final class LostTrafficTracker {
 
   private IntList entryLinks = IntList.of();
   private long totalCapacityMbps;
-  private boolean hasUnlistedSource;
 
   /** Empty if {@link #entryLinks} exceeds a limit of the trace. */
   private List<EntryLink> tracedLinks = List.of();
@@ -99,9 +98,7 @@ final class LostTrafficTracker {
     LostTrafficPolicy policy = state.getLostTrafficPolicy();
     if (tracedLinks.isEmpty()) {
       long totalMbps = totalCapacityMbps;
-      return new LostTraffic(
-          bookings,
-          link -> bookings.getBookedMbps(link) > 0 || policy.isLinkRetained(link) ? totalMbps : 0);
+      return new LostTraffic(bookings, link -> bookings.getBookedMbps(link) > 0 ? totalMbps : 0);
     }
     if (!policy.equals(boundPolicy)) {
       boundPolicy = policy;
@@ -128,12 +125,6 @@ final class LostTrafficTracker {
       boundPolicy = null;
     }
     return links;
-  }
-
-  /** Returns whether an unlisted switch from before the break can send on a link. */
-  boolean hasUnlistedSource() {
-    updateEntryLinks();
-    return hasUnlistedSource;
   }
 
   /** The paths that have left the entry links since their trace no longer cover any traffic. */
@@ -181,7 +172,6 @@ final class LostTrafficTracker {
   private IntList findEntryLinks() {
     Inventory inventory = state.getInventory();
     IntList links = new IntArrayList();
-    hasUnlistedSource = false;
     for (int source = 0; source < state.getRecoverySwitchCount(); source++) {
       if (!state.awaitsLostLabels(source)) {
         continue;
@@ -189,11 +179,9 @@ final class LostTrafficTracker {
       for (int link : inventory.getOutgoingLinks(source)) {
         // A gate of this link opens only once its source is listed.
         if (!switchStates.hasLostCarrier(inventory, link)
-            && gates.getGate(link).state() != Gate.State.CLOSED) {
-          hasUnlistedSource = true;
-          if (!state.awaitsLostLabels(inventory.getTarget(link))) {
-            links.add(link);
-          }
+            && gates.getGate(link).state() != Gate.State.CLOSED
+            && !state.awaitsLostLabels(inventory.getTarget(link))) {
+          links.add(link);
         }
       }
     }
@@ -257,21 +245,9 @@ final class LostTrafficTracker {
       }
     }
 
-    /** The log has only the link of a retained rule, so any rule of its target can follow it. */
-    private void followAllRules(int firstSwitch) {
-      Inventory inventory = state.getInventory();
-      IntArrayList switches = IntArrayList.of(firstSwitch);
-      while (!switches.isEmpty() && remainingRuleCount-- > 0) {
-        int switchIndex = switches.popInt();
-        if (visitedSwitches.add(switchIndex)) {
-          state.getSharedRules().forEachRule(switchIndex, this::followSegment);
-          for (int link : inventory.getOutgoingLinks(switchIndex)) {
-            if (state.getLostTrafficPolicy().isLinkRetained(link)) {
-              reached.add(link);
-              switches.add(inventory.getTarget(link));
-            }
-          }
-        }
+    private void followAllRules(int switchIndex) {
+      if (remainingRuleCount-- > 0 && visitedSwitches.add(switchIndex)) {
+        state.getSharedRules().forEachRule(switchIndex, this::followSegment);
       }
     }
 

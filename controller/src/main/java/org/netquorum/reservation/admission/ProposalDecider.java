@@ -168,8 +168,6 @@ final class ProposalDecider {
     int switchIndex = labels.getSwitchIndex();
     if (switchIndex >= 0
         && switchIndex < state.getInventory().getSwitchCount()
-        && labels.getRetainedLinksList().stream()
-            .allMatch(link -> link >= 0 && link < state.getInventory().getDirectedLinkCount())
         && state.awaitsLostLabels(switchIndex)) {
       log.getWriter().addLostLabels(labels);
       log.endDecision(DecisionCause.SWITCH_REPORT, pending);

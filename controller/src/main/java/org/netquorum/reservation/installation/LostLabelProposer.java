@@ -41,8 +41,6 @@ public final class LostLabelProposer implements LostLabelListener {
         LostLabels.newBuilder()
             .setSwitchIndex(switchIndex)
             .addAllLabels(IntList.of(unlogged))
-            .addAllRetainedLinks(
-                state.getLostTrafficPolicy().retainsRules() ? IntList.of(outLinks) : IntList.of())
             .setLast(unlogged.length < MAX_BATCH_SIZE)
             .build();
     ProposedBatch batch = new ProposedBatch(message);

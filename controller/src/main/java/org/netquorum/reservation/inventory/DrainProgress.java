@@ -14,10 +14,10 @@ import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EncodedRecord;
 import org.netquorum.model.Grant;
 import org.netquorum.model.LinkState;
-import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.ReservationIndex;
 import org.netquorum.model.ReservationRecord;
+import org.netquorum.model.SwitchStateTable;
 import org.netquorum.reservation.PathPlanner;
 import org.netquorum.reservation.state.LinkBookings;
 import org.netquorum.reservation.state.ReservationStateMachine;
@@ -32,13 +32,15 @@ public final class DrainProgress {
   private final LinkBookings bookings;
   private final Inventory inventory;
   private final Drains drains;
+  private final SwitchStateTable switchStates;
   private final List<Remainder> remainders = new ArrayList<>();
 
   /** Null until a drain needs {@link #findUnlistedSlots}. */
   private @Nullable BitSet unlistedSlots;
 
   /** State thread. */
-  public DrainProgress(ReservationStateMachine state) {
+  public DrainProgress(ReservationStateMachine state, SwitchStateTable switchStates) {
+    this.switchStates = switchStates;
     bookings = state.getBookings();
     inventory = bookings.getInventory();
     drains = inventory.getDrains();
@@ -88,10 +90,11 @@ public final class DrainProgress {
   }
 
   private boolean mayCarryLostPaths(ReservationStateMachine state, int link) {
-    LostTrafficPolicy policy = state.getLostTrafficPolicy();
-    return policy.retainsRules()
+    int source = inventory.getSource(link);
+    return source < state.getState().getRecoverySwitchCount()
+        && state.awaitsLostLabels(source)
         && !inventory.isLinkRemoved(link)
-        && (policy.isLinkRetained(link) || state.awaitsLostLabels(inventory.getSource(link)));
+        && !switchStates.hasLostCarrier(inventory, link);
   }
 
   /** Returns the reservations whose ingress may still use a path of a lost history. */

@@ -21,7 +21,8 @@ public record DrainReader(
   /** Callable from any thread. */
   public CompletableFuture<ListDrainsResponse> listDrains(Caller caller, Grant grant) {
     CompletableFuture<DrainProgress> reply = new CompletableFuture<>();
-    stateThread.execute(() -> reader.readState(caller, _ -> new DrainProgress(state), reply));
+    stateThread.execute(() ->
+        reader.readState(caller, _ -> new DrainProgress(state, planner.getSwitchStates()), reply));
     return reply.thenCompose(
         progress -> replyPool.submit(caller, () -> progress.encodeResponse(planner, grant)));
   }

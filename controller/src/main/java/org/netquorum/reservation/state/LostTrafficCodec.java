@@ -1,7 +1,6 @@
 package org.netquorum.reservation.state;
 
 import java.util.Collection;
-import java.util.List;
 import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.TrafficLimit;
 import org.netquorum.reservation.wire.StoredLostTraffic;
@@ -25,26 +24,14 @@ public final class LostTrafficCodec {
         stored.getLink(), stored.getLimitMbps(), stored.getBoundMbps(), stored.getNumber());
   }
 
-  public static StoredLostTraffic encodeChange(
-      Collection<TrafficLimit> changedLimits, boolean endsRetention) {
+  public static StoredLostTraffic encodeChange(Collection<TrafficLimit> changedLimits) {
     return StoredLostTraffic.newBuilder()
         .addAllLimits(changedLimits.stream().map(LostTrafficCodec::encodeLimit).toList())
-        .setEndsRetention(endsRetention)
-        .build();
-  }
-
-  /** Returns the change from {@link LostTrafficPolicy#AFTER_BREAK} to {@code policy}. */
-  static StoredLostTraffic encodePolicy(LostTrafficPolicy policy) {
-    return encodeChange(policy.listLimits(), !policy.retainsRules()).toBuilder()
-        .addAllRetainedLinks(policy.streamRetainedLinks().boxed().toList())
         .build();
   }
 
   static LostTrafficPolicy applyChange(LostTrafficPolicy policy, StoredLostTraffic change) {
-    List<TrafficLimit> limits =
-        change.getLimitsList().stream().map(LostTrafficCodec::decodeLimit).toList();
-    LostTrafficPolicy changed =
-        policy.withLimits(limits).withRetainedLinks(change.getRetainedLinksList());
-    return change.getEndsRetention() ? changed.withoutRetention() : changed;
+    return policy.withLimits(
+        change.getLimitsList().stream().map(LostTrafficCodec::decodeLimit).toList());
   }
 }

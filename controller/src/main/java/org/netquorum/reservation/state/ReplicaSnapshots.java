@@ -69,7 +69,7 @@ final class ReplicaSnapshots {
       header.setGates(GateCodec.encodeGates(state.gates.listGates()));
     }
     if (!state.lostTrafficPolicy.isEmpty()) {
-      header.setLostTraffic(LostTrafficCodec.encodePolicy(state.lostTrafficPolicy));
+      header.setLostTraffic(LostTrafficCodec.encodeChange(state.lostTrafficPolicy.listLimits()));
     }
     EventCapture capturedEvents = state.events.captureEvents();
     if (capturedEvents.getLastNumber() > 0) {
@@ -146,7 +146,7 @@ final class ReplicaSnapshots {
     state.recoverySwitchCount = header.getRecoverySwitchCount();
     if (header.hasLostTraffic()) {
       state.lostTrafficPolicy =
-          LostTrafficCodec.applyChange(LostTrafficPolicy.AFTER_BREAK, header.getLostTraffic());
+          LostTrafficCodec.applyChange(LostTrafficPolicy.NONE, header.getLostTraffic());
     }
     state.watchPositionOffset = header.getWatchPositionOffset();
     state.cancelledReserves.loadKeys(header.getCancelledReservesList());

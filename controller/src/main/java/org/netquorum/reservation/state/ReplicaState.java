@@ -275,7 +275,7 @@ public final class ReplicaState {
     if (hasSecondVersion) {
       recoverySequence = floor;
       recoverySwitchCount = inventory.getSwitchCount();
-      lostTrafficPolicy = LostTrafficPolicy.AFTER_BREAK;
+      lostTrafficPolicy = LostTrafficPolicy.NONE;
       timeMillis = Math.max(timeMillis, timeMicros / 1000);
       events.skipLostNumbers(timeMicros);
       events.startChange(timeMillis, floor, DecisionCause.MAINTENANCE, EventHistory.NO_LINK, 0, 0);
@@ -305,15 +305,9 @@ public final class ReplicaState {
   void addLostLabels(LostLabels labels) {
     if (labels.getLast()) {
       lostTrafficPolicy =
-          lostTrafficPolicy
-              .withRetainedLinks(labels.getRetainedLinksList())
-              .withoutLimitsFrom(getInventory(), labels.getSwitchIndex());
+          lostTrafficPolicy.withoutLimitsFrom(getInventory(), labels.getSwitchIndex());
     }
     store.addLostLabels(labels);
-  }
-
-  public boolean hasUnconfirmedRecords() {
-    return store.getCounts().unconfirmed() > 0;
   }
 
   /** Returns the number of switches whose lost labels are logged since the last break. */

@@ -359,7 +359,7 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
 
   @Override
   public boolean hasUnconfirmedRecords() {
-    return state.hasUnconfirmedRecords();
+    return getCounts().unconfirmed() > 0;
   }
 
   public ReservationCounts getCounts() {

@@ -145,16 +145,6 @@ public final class TransitRules {
         && key.equals(getLimitKey(key.match().inPort()));
   }
 
-  /** Returns whether {@code rule} is a shared rule that forwards or ends a segment. */
-  public static boolean isSegmentRule(Pipeline pipeline, FlowRule rule) {
-    int label = findSharedLabel(pipeline, rule.getKey());
-    long revision = rule.createdRevision();
-    return label >= 0
-        && (rule.equals(createPopRule(pipeline, label, revision))
-            || rule.equals(
-                createSwapRule(pipeline, label, revision, rule.outLabel(), rule.outPort())));
-  }
-
   public static FlowKey getSegmentEntryKey(int inPort) {
     return new FlowKey(0, Pipeline.SEGMENT_ENTRY_PRIORITY, STACK_MATCH.withInPort(inPort));
   }

@@ -122,13 +122,7 @@ final class HopEntry extends RuleEntry {
 
   @Override
   Deletion getDeletion() {
-    return !isClaimed() && hasInstalledRule() && !isRetained()
-        ? Deletion.AFTER_GRACE_PERIOD
-        : Deletion.NONE;
-  }
-
-  private boolean isRetained() {
-    return otherInstalledRule != null && table.getLostTraffic().retainsRule(otherInstalledRule);
+    return !isClaimed() && hasInstalledRule() ? Deletion.AFTER_GRACE_PERIOD : Deletion.NONE;
   }
 
   /** Returns whether {@code controllerId} was sent a confirmation for {@code decision}. */
@@ -166,7 +160,7 @@ final class HopEntry extends RuleEntry {
     HopRule target = getTarget();
     if (target == null) {
       subscriberIds = null;
-      return isRetained() ? null : DesiredState.EMPTY;
+      return DesiredState.EMPTY;
     }
     if (!holdsRule(target)) {
       return DesiredState.of(createRule(target));

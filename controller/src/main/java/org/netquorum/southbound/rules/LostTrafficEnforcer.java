@@ -1,14 +1,11 @@
 package org.netquorum.southbound.rules;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.TrafficLimit;
-import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.TransitRules;
 
 /** Applies the {@link LostTrafficPolicy} to one listed switch. */
@@ -20,32 +17,16 @@ final class LostTrafficEnforcer {
   private final int switchIndex;
   private LostTrafficPolicy policy = LostTrafficPolicy.NONE;
   private Map<TrafficLimit, TrafficLimitEntry> entriesByLimit = Map.of();
-
-  /** The ports on which retained rules output. */
-  private IntSet retainedPorts = IntSet.of();
-
-  /** False for the rest of this listing once the retention has ended. */
-  private boolean isRetaining;
-
   private boolean isPollScheduled;
 
-  LostTrafficEnforcer(RuleTable table, int switchIndex, boolean mayRetainRules) {
+  LostTrafficEnforcer(RuleTable table, int switchIndex) {
     this.table = table;
     this.switchIndex = switchIndex;
-    isRetaining = mayRetainRules;
   }
 
-  /** Returns whether the switch keeps {@code rule}, which it has listed and no path uses. */
-  boolean retainsRule(FlowRule rule) {
-    return isRetaining
-        && TransitRules.isSegmentRule(table.getPipeline(), rule)
-        && (rule.outPort() == 0 || retainedPorts.contains(rule.outPort()));
-  }
-
-  /** Follows the policy and the occupancy of the table, whose changes cause no call. */
+  /** Follows the policy, whose changes cause no call. */
   void checkPolicy() {
-    if (!policy.equals(table.getContext().lostTrafficPolicy().get())
-        || (isRetaining && !table.hasUnbookedRuleEntry())) {
+    if (!policy.equals(table.getContext().lostTrafficPolicy().get())) {
       applyPolicy();
     }
   }
@@ -53,17 +34,13 @@ final class LostTrafficEnforcer {
   /** Also call it after a change of the graph, the gates or the blocked ports. */
   void applyPolicy() {
     policy = table.getContext().lostTrafficPolicy().get();
-    if (policy.isEmpty() && entriesByLimit.isEmpty() && !isRetaining) {
+    if (policy.isEmpty() && entriesByLimit.isEmpty()) {
       return;
     }
     Inventory inventory = table.getContext().inventory().get();
     Map<TrafficLimit, TrafficLimitEntry> entries = new HashMap<>();
-    IntSet ports = new IntOpenHashSet();
     for (int link : inventory.getOutgoingLinks(switchIndex)) {
       int port = inventory.getSourcePort(link);
-      if (policy.isLinkRetained(link)) {
-        ports.add(port);
-      }
       TrafficLimit limit = policy.getLimit(link ^ 1);
       // A limit takes the entry of the port's gate, and must not bypass the peer guard.
       if (limit.limitMbps() != TrafficLimit.NO_LIMIT && !table.getGates().isPortClosed(port)) {
@@ -77,14 +54,6 @@ final class LostTrafficEnforcer {
         .forEach(entry -> entry.setLimit(TrafficLimit.NO_LIMIT));
     entriesByLimit = entries;
     schedulePoll(POLL_PERIOD_NANOS);
-
-    boolean endsRetention = !policy.retainsRules() || !table.hasUnbookedRuleEntry();
-    boolean releasesRules = isRetaining && (endsRetention || !ports.containsAll(retainedPorts));
-    isRetaining &= !endsRetention;
-    retainedPorts = ports;
-    if (releasesRules) {
-      table.enqueueUnclaimedHops();
-    }
   }
 
   /** Ends the polls, since the listing is no longer valid. */

@@ -361,10 +361,6 @@ public final class RuleTable {
         && !getAttachment().peerGuard().getBlockedPorts().contains(inPort);
   }
 
-  void enqueueUnclaimedHops() {
-    hops.values().stream().filter(entry -> !entry.isClaimed()).forEach(this::enqueue);
-  }
-
   /** {@code gates} are those of the links from and to the switch. */
   public void setGates(List<Gate> gates) {
     this.gates = gates;
@@ -444,11 +440,7 @@ public final class RuleTable {
             new StaticRuleSet(this),
             new GateTracker(this, switchIndex),
             new PeerGuard(context, switchIndex),
-            // Omitted rules are listed only after the deletion of the others.
-            new LostTrafficEnforcer(
-                this,
-                switchIndex,
-                context.lostTrafficPolicy().get().retainsRules() && actual.omittedRuleCount == 0));
+            new LostTrafficEnforcer(this, switchIndex));
     addListedMeters(actual);
     List<FlowRule> rules = sentinels.adoptSentinels(actual.rules);
     for (FlowRule rule : rules) {
@@ -729,7 +721,7 @@ public final class RuleTable {
     return getAttachment().gates();
   }
 
-  LostTrafficEnforcer getLostTraffic() {
+  private LostTrafficEnforcer getLostTraffic() {
     return getAttachment().lostTraffic();
   }
 

@@ -11,7 +11,6 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.SwitchMessage;
-import org.netquorum.southbound.openflow.TransitRules;
 
 /** The rules and meters that a switch listed, collected from the parts of its replies. */
 public final class TableContents {
@@ -62,18 +61,6 @@ public final class TableContents {
         .map(rule -> Pipeline.getReservationMatch(rule.getKey()))
         .filter(match -> match.isMpls() && match.inPort() == 0 && !claimed.contains(match))
         .mapToInt(FlowMatch::label)
-        .toArray();
-  }
-
-  /** Returns the links on which a listed rule forwards a segment that {@code table} lacks. */
-  public int[] findUnclaimedLinks(RuleTable table, Pipeline pipeline, int switchIndex) {
-    return rules.stream()
-        .filter(
-            rule -> table.isOrphanHop(pipeline, rule) && TransitRules.isSegmentRule(pipeline, rule))
-        .mapToInt(FlowRule::outPort)
-        .distinct()
-        .map(port -> table.getContext().inventory().get().findLink(switchIndex, port))
-        .filter(link -> link >= 0)
         .toArray();
   }
 

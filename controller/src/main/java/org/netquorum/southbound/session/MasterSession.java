@@ -393,10 +393,7 @@ final class MasterSession {
         context
             .lostLabelListener()
             .onLostLabelsListed(
-                owned.getIndex(),
-                contents.findUnclaimedLabels(owned.getRules()),
-                contents.findUnclaimedLinks(
-                    owned.getRules(), channel.getPipeline(), owned.getIndex()));
+                owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()), new int[0]);
         scheduleInState(READ_RETRY_NANOS, this::reconcileIfReady);
         return;
       }
