@@ -27,7 +27,7 @@ It wrote one only beside a foreign rule without an Ethernet type, and 0.1.0 neve
 
 **Result.** The script restores 3 of 3 on Open vSwitch after upgrades from 0.1.0 and 0.3.0, with no and with one free entry; one run each.
 
-**Cost.** If a foreign rule arrives in a freed entry of such a switch, it gets unknown labels until the next audit, and until an entry is free. That is the behavior of 0.3.0.
+**Cost.** If a foreign rule arrives in a freed entry of such a switch, it gets unknown labels until the next audit, and until an entry is free. That is the behavior of 0.3.0, which [SECURITY-863](SECURITY-863-withheld-drop-rule.md) has narrowed.
 A destination that release 0.1.0 filled beside such a rule gives one reservation's entry to the drop rule.
 
 **Tests.** `FullTableRecoveryTest.fullEndsWithoutADropRuleRestoreAllPaths` and `dropRuleTakesAFreedEntryOfADestinationWhoseForeignRuleForwardsLabels`.
