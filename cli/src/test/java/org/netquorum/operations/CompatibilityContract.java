@@ -240,6 +240,15 @@ abstract class CompatibilityContract {
         ((ObjectNode) reservation).put("state", "COMMITTED");
       }
     }
+    // No switch has connected, so any path may have moved onto a drain since the backup.
+    JsonNode drains = contents.path("drains").path("drains");
+    for (int index = 0; index < drains.size(); index++) {
+      JsonNode restored = getReply("c1", "drains").get("drains").get(index);
+      assertTrue(
+          restored.get("remaining_count").asInt() >= drains.get(index).get("remaining_count").asInt(),
+          restored::toString);
+      ((ObjectNode) drains.get(index)).remove(List.of("remaining_count", "remaining_ids", "blocked"));
+    }
     assertContentsMatch("c1", contents);
   }
 
