@@ -245,9 +245,11 @@ abstract class CompatibilityContract {
     for (int index = 0; index < drains.size(); index++) {
       JsonNode restored = getReply("c1", "drains").get("drains").get(index);
       assertTrue(
-          restored.get("remaining_count").asInt() >= drains.get(index).get("remaining_count").asInt(),
+          restored.get("remaining_count").asInt()
+              >= drains.get(index).get("remaining_count").asInt(),
           restored::toString);
-      ((ObjectNode) drains.get(index)).remove(List.of("remaining_count", "remaining_ids", "blocked"));
+      ((ObjectNode) drains.get(index))
+          .remove(List.of("remaining_count", "remaining_ids", "blocked"));
     }
     assertContentsMatch("c1", contents);
   }

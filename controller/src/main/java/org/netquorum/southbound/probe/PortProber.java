@@ -63,6 +63,9 @@ final class PortProber extends ProbeScheduler.Task {
   /** One round in this many tests the largest MTU, whose probe has six times the usual size. */
   private static final int LARGEST_MTU_PERIOD_ROUNDS = 4;
 
+  /** Another port's lasting losses must not hide a lower MTU. */
+  private static final int MAX_REPEATED_MEASUREMENT_COUNT = 3;
+
   private static final ProbeResult UNMEASURED = new ProbeResult(State.PENDING, 0);
 
   private enum Stage {
@@ -113,6 +116,11 @@ final class PortProber extends ProbeScheduler.Task {
   /** Whether a returned probe has verified the link, which then needs an MTU to be reported so. */
   private boolean requiresMtu;
 
+  /** Whether the link had no MTU when it was verified, and has no complete measurement yet. */
+  private boolean isFirstMeasurement;
+
+  private int repeatedMeasurementCount;
+
   /** Whether this prober has measured the MTU since the last fault or carrier loss. */
   private boolean isMeasured;
 
@@ -151,7 +159,8 @@ final class PortProber extends ProbeScheduler.Task {
 
   /** Admission would take a verified link without an MTU for one that drops full-size frames. */
   ProbeResult getResult() {
-    return requiresMtu && result.state() == State.VERIFIED && result.mtuBytes() == 0
+    int minMtuBytes = isFirstMeasurement ? PathOverhead.STANDARD_MTU_BYTES : 1;
+    return requiresMtu && result.state() == State.VERIFIED && result.mtuBytes() < minMtuBytes
         ? UNMEASURED
         : result;
   }
@@ -466,6 +475,7 @@ final class PortProber extends ProbeScheduler.Task {
     } else if (stage == Stage.VERIFYING) {
       long roundNonce = nonce;
       requiresMtu |= result.state() != State.VERIFIED;
+      isFirstMeasurement |= requiresMtu && result.mtuBytes() == 0;
       if (!tryVerify(() -> repeatProbe(roundNonce, mtuBytes))) {
         return;
       }
@@ -487,6 +497,10 @@ final class PortProber extends ProbeScheduler.Task {
       priority = Priority.BACKGROUND;
       scheduleStep(getAttemptPriority(), delayMillis);
     } else {
+      // The second attempt on a link for jumbo packets is the first with all sizes.
+      if (attemptCount > 2 && mtuBytes > returnedMtuBytes) {
+        parent.getLosses().recordLoss(probes.scheduler.getNanos());
+      }
       recordReturnedMtu(mtuBytes);
       if (returnedMtuBytes == PathOverhead.MAX_MTU_BYTES) {
         finishMeasurement();
@@ -507,8 +521,20 @@ final class PortProber extends ProbeScheduler.Task {
   }
 
   private void finishMeasurement() {
-    isMeasured = true;
     hasMeasurementPermit = false;
+    long nowNanos = probes.scheduler.getNanos();
+    if (returnedMtuBytes < Math.max(result.mtuBytes(), PathOverhead.STANDARD_MTU_BYTES)
+        && parent.getLosses().hasRecentLoss(nowNanos)
+        && repeatedMeasurementCount++ < MAX_REPEATED_MEASUREMENT_COUNT) {
+      finishRound(parent.getLosses().allocateDelayMillis(nowNanos));
+      return;
+    }
+    repeatedMeasurementCount = 0;
+    isMeasured = true;
+    if (isFirstMeasurement) {
+      isFirstMeasurement = false;
+      parent.onResultChanged();
+    }
     setResult(
         new ProbeResult(result.state(), Math.max(returnedMtuBytes, PathOverhead.MIN_MTU_BYTES)));
     finishVerifiedRound();

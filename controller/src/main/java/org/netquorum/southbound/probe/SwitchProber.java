@@ -44,6 +44,7 @@ public final class SwitchProber {
   private final long dpid;
   private final Connection connection;
   private final ProbeWindow window;
+  private final ProbeLosses losses = new ProbeLosses();
   private final Int2ObjectMap<PortProber> probersByPort = new Int2ObjectAVLTreeMap<>();
   private int[] preparedLinks = new int[0];
 
@@ -129,6 +130,10 @@ public final class SwitchProber {
 
   Connection getConnection() {
     return connection;
+  }
+
+  ProbeLosses getLosses() {
+    return losses;
   }
 
   ProbeWindow getWindow() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.EventQueue;
 import org.netquorum.model.PathOverhead;
@@ -46,6 +47,8 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   private ProbeResult reportedResult = new ProbeResult(State.PENDING, 0);
   private boolean areReportsRecent = true;
   private boolean isFeedLate;
+  private int limitedPortCount;
+  private long limitNanos;
 
   @BeforeEach
   void verifyAllLinks() {
@@ -103,6 +106,22 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
     }
     events.runFor(2000);
     assertEquals(LINK_COUNT, countResults(ProbeResult.FULLY_VERIFIED));
+  }
+
+  /** WRONG-950. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void packetInLimitGivesNoLinkALowerMtu(boolean isTakeover) {
+    linkMtuBytes = 1530;
+    limitedPortCount = 80;
+    var expected = new ProbeResult(State.VERIFIED, PathOverhead.STANDARD_MTU_BYTES);
+    reportedResult = isTakeover ? expected : reportedResult;
+    restartProber();
+    for (int millis = 0; millis < 30_000; millis += 50) {
+      events.runFor(50);
+      assertEquals(countLinks(State.VERIFIED), countResults(expected), millis + " ms");
+    }
+    assertEquals(LINK_COUNT, countResults(expected));
   }
 
   @Test
@@ -267,6 +286,14 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
         0, (stamp.getDestinationAddress() | stamp.getSourceAddress()) & ProbeFrame.MULTICAST_BIT);
   }
 
+  /** Passes 100 frames per second, in bursts of at most 25. */
+  private boolean tryPassPacketInLimit() {
+    long intervalNanos = 10 * EventQueue.MILLISECOND;
+    long nextNanos = Math.max(limitNanos, getNanos() - 25 * intervalNanos) + intervalNanos;
+    limitNanos = nextNanos <= getNanos() ? nextNanos : limitNanos;
+    return nextNanos <= getNanos();
+  }
+
   private void restartProber() {
     prober.stop();
     prober.updateLinks();
@@ -317,7 +344,9 @@ class SwitchProberTest implements SwitchProber.Connection, Scheduler {
   public void sendFrame(int port, byte[] frame) {
     ProbeFrame request = ProbeFrame.parse(frame);
     sentFrames.add(request);
-    if (returnsProbes && request.mtuBytes() <= linkMtuBytes) {
+    if (returnsProbes
+        && request.mtuBytes() <= linkMtuBytes
+        && (port > limitedPortCount || tryPassPacketInLimit())) {
       schedule(EventQueue.MILLISECOND, () -> returnProbe(request));
     }
   }
