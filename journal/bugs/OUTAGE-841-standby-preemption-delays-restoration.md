@@ -1,26 +1,31 @@
 # OUTAGE-841: a preemption for a standby path delays the restoration of its primary path
 
-**Open. Found by** an independent model tester of restoration.
+**Found by** an independent model tester of restoration.
 
 **How it showed.** A reservation of priority 0 lost its standby path, and preempted 2,000 reservations for a new one. Their source installed 200 rules a second. Its primary path failed meanwhile, and was restored after 5.5 and 15.7 s in two runs, although a free detour existed. Without protection it took 0.1 s.
 
-**Cause.** Two waits last until the hold ends, and each confirmation of a victim restarts the hold's timeout.
+**Cause.** Two waits lasted until the hold ended, and each confirmation of a victim restarts the hold's timeout.
 
-- The leader's `RestorationRules.decideChange` defers every change of a record that is involved in a preemption, also that of a winner whose primary path has failed since.
-- `Restorer` allows one undecided proposal per slot, so the controller that has asked for the preemption proposes no restoration.
+- The leader's `RestorationRules.decideChange` deferred every change of a record that is involved in a preemption, also that of a winner whose primary path had failed since.
+- `Restorer` allowed one undecided proposal per slot, so the controller that had asked for the preemption proposed no restoration.
 
-**Attempts.** Each was a one-line experiment against the test below, which looks 6 s after the failure.
+**Invariant.** A broken path with a free detour waits for no preemption, except its own restoration's.
 
-| Change | Result |
+**Fix.** The restoration of a winner cancels a hold that has another purpose, with its undecided evictions, and is decided first. The winner's proposal then starts over, as it would under a new leader.
+`Restorer` abandons a preemption for a standby path or a move when that record's path fails. These are choices of the leader and the origin, so they need no cluster version.
+
+**Other places.**
+
+| Place | Verdict |
 |---|---|
-| `Restorer` does not track a proposal that preempts for a standby path | Still broken |
-| The leader defers no required change of an active record | Restored, presumably by a controller that adopts the share |
-| Both | Restored |
+| A resize or edit that waits for victims | The same bug. Its hold is cancelled too, and the write continues after the restoration |
+| A victim whose detour or remaining path fails | The same bug. It now takes any candidate off the links that it must leave, and the leader searches for one if there is none |
+| A victim that is `DOWN` | It takes such a candidate too, but gets no further search |
+| A broken victim that must itself preempt | It still waits, since an id has one hold |
+| The age of an undecided preemption counted as commit latency, which kept the origin's priority barrier closed and its adoption off | It no longer counts. No test of its own |
 
-So a change in `Restorer` alone is no fix. The leader's change was not kept. By reading, it also exempts victims, and lets one id have two holds. It leaves the outdated hold in place, which keeps evicting, and blocks its route for the restoration itself.
+**Failed attempts.** A change of `Restorer` alone restored nothing. A leader that merely defers no required change leaves the outdated hold in place, which keeps evicting and blocks its route.
 
-**A fix** should end the standby's hold when its winner's primary path fails, with its undecided evictions, successors and deferred tasks, and answer that proposal with `SUPERSEDED`. The origin then proposes the restoration. That needs the fault simulations, for which no time remained.
+**Cost.** The victims of a cancelled hold were interrupted in vain. They return, and a new standby path may evict them again.
 
-**Other places.** By reading, the same deferral applies to a reservation whose resize or edit waits for victims. This was not tested.
-
-**Test.** `MassPreemptionTest.brokenPrimaryIsRestoredWhileThePreemptionForItsStandbyWaits` is an expected failure. It also asserts that the path is restored after the victims confirm. `brokenPrimaryWithoutProtectionIsRestoredWithoutVictims` is its control.
+**Tests.** In `MassPreemptionTest`: `brokenPrimaryIsRestoredWhileThePreemptionForItsStandbyWaits`, `brokenPathIsRestoredWhileThePreemptionForItsResizeWaits` and `victimWhoseDetourFailsIsRestoredDuringTheHold`.

@@ -4,10 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.netquorum.model.ExpectedFailures.expectFailure;
 
 import com.google.common.collect.Lists;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -134,20 +132,45 @@ class MassPreemptionTest {
   @Test
   void brokenPrimaryIsRestoredWhileThePreemptionForItsStandbyWaits() {
     failStandbyThenPrimary(Protection.STANDBY);
-    assertEquals(2, listDownRecords("bulk").size());
-    int[] linksDuringHold = getRecord("gold").getCurrentPath().links();
-    confirmRecord("bulk1");
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(1000);
     assertArrayEquals(FREE_DETOUR_LINKS, getRecord("gold").getCurrentPath().links());
-    expectFailure(
-        "OUTAGE-841",
-        "links after 6 s: [0, 2]",
-        () ->
-            assertArrayEquals(
-                FREE_DETOUR_LINKS,
-                linksDuringHold,
-                "links after 6 s: " + Arrays.toString(linksDuringHold)));
+    // The cancelled hold keeps no victim from its path.
+    assertEquals(0, listDownRecords("bulk").size());
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(10_000);
+    assertArrayEquals(new int[] {10, 12}, getRecord("gold").getStandbyPath().links());
+    assertEquals(2, listDownRecords("bulk").size());
+  }
+
+  @Test
+  void brokenPathIsRestoredWhileThePreemptionForItsResizeWaits() {
+    cluster = new ScriptedCluster("a b 1 10", "a b 1 20", "a p 100 995", "p b 2 5");
+    reservePaths("bulk", 2, "pb", 1, 7);
+    reservePaths("gold", 1, "ab", 1, 0);
+    cluster.confirmsIngress = false;
+    var resize = cluster.resize("gold0", 2);
+    cluster.advanceMillis(100);
+    assertEquals(2, listDownRecords("bulk").size());
+    cluster.setLinkState(0, LinkState.DOWN);
+    cluster.advanceMillis(100);
+    assertArrayEquals(new int[] {2}, getRecord("gold0").getCurrentPath().links());
+    cluster.confirmsIngress = true;
+    cluster.await(resize);
+    assertArrayEquals(new int[] {4, 6}, getRecord("gold0").getCurrentPath().links());
+  }
+
+  @Test
+  void victimWhoseDetourFailsIsRestoredDuringTheHold() {
+    cluster = new ScriptedCluster("a b 2 10", "a b 1 20", "a b 1 30");
+    reservePaths("bulk", 1, "ab", 1, 7);
+    cluster.confirmsIngress = false;
+    var winner = submitReserve("gold", "ab", 2, DemandOptions.DEFAULT.withPriority(0));
+    cluster.advanceMillis(100);
+    assertArrayEquals(new int[] {2}, getRecord("bulk0").getCurrentPath().links());
+    cluster.setLinkState(1, LinkState.DOWN);
+    cluster.advanceMillis(200);
+    assertArrayEquals(new int[] {4}, getRecord("bulk0").getCurrentPath().links());
+    cluster.confirmsIngress = true;
+    cluster.await(winner);
   }
 
   @Test
@@ -158,8 +181,8 @@ class MassPreemptionTest {
   }
 
   /**
-   * Fails the links a-b and m-b, and advances 6 s, in which only "bulk0" confirms. The detour over
-   * n shares m with the primary path of "gold", so a new standby path needs the full link p-b.
+   * Fails the links a-b and m-b, and advances 1 s, in which no victim confirms. The detour over n
+   * shares m with the primary path of "gold", so a new standby path needs the full link p-b.
    */
   private void failStandbyThenPrimary(Protection protection) {
     cluster =
@@ -182,9 +205,7 @@ class MassPreemptionTest {
     }
     cluster.confirmsIngress = false;
     cluster.setLinkState(1, LinkState.DOWN);
-    cluster.advanceMillis(3000);
-    confirmRecord("bulk0");
-    cluster.advanceMillis(3000);
+    cluster.advanceMillis(1000);
   }
 
   @Test

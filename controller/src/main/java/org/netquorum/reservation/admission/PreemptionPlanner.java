@@ -217,8 +217,7 @@ final class PreemptionPlanner {
   private @Nullable Route findDetour(ReservationRecord victim, VictimSelector selector) {
     LinkBookings bookings = state.getBookings();
     PathRequirement path = PathRequirement.ofMove(victim, victim.bandwidthMbps());
-    IntPredicate fits =
-        link -> !selector.isShortLink(victim, link) && bookings.canAddPath(link, path);
+    IntPredicate fits = selector.createDetourFilter(bookings, victim);
     Route detour = search.findRoute(bookings, path, fits, /* isRestoration= */ true);
     LostTraffic traffic = lostTraffic.get();
     return detour != null && traffic != null && traffic.blocksAnyRoute(List.of(detour), path)

@@ -69,6 +69,7 @@ final class Preemptor {
   }
 
   private static final class Hold {
+    final PendingProposal pending;
     final PathRequirement path;
     final Route route;
     final int[] directedLinks;
@@ -80,7 +81,10 @@ final class Preemptor {
      */
     final @Nullable Hold predecessor;
 
-    /** Those of the winner and the victims. */
+    /** Null if there is a {@link #predecessor}. */
+    @Nullable VictimSelector selector;
+
+    /** That of the winner, and then those of the victims. */
     final List<String> ids = new ArrayList<>();
 
     /** One task per victim that is not decided yet. */
@@ -92,13 +96,16 @@ final class Preemptor {
     /** The highest sum of the links' free bandwidth since an earlier winner took some. */
     long freeMbps = Long.MIN_VALUE;
 
+    boolean isCancelled;
     boolean hasEnded;
 
     Hold(
+        PendingProposal pending,
         PathRequirement path,
         Route route,
         Consumer<@Nullable Route> retry,
         @Nullable Hold predecessor) {
+      this.pending = pending;
       this.path = path;
       this.route = route;
       this.retry = retry;
@@ -162,6 +169,31 @@ final class Preemptor {
     }
   }
 
+  /** Returns the proposal of the preemption that {@code id} is the winner of, or null. */
+  @Nullable PendingProposal findWinnerProposal(String id) {
+    Hold hold = holdsById.get(id);
+    return hold != null && hold.ids.getFirst().equals(id) ? hold.pending : null;
+  }
+
+  /**
+   * Ends the hold of the winner {@code id} at the next visit, and spares its undecided victims.
+   * Then {@code task} runs first. The winner's proposal starts over after it, as under a new
+   * leader.
+   */
+  void cancelHold(String id, Runnable task) {
+    Hold hold = Objects.requireNonNull(holdsById.get(id));
+    hold.isCancelled = true;
+    hold.evictions.clear();
+    deferredCount++;
+    hold.deferredTasks.addFirst(task);
+  }
+
+  /** Returns the selection of the preemption that {@code id} is a victim of, or null. */
+  @Nullable VictimSelector findVictimSelector(String id) {
+    Hold hold = holdsById.get(id);
+    return hold == null || hold.ids.getFirst().equals(id) ? null : hold.selector;
+  }
+
   /**
    * Takes the next step of the preemption for {@code winner}. No decision may be open.
    *
@@ -208,7 +240,9 @@ final class Preemptor {
         }
         progress.finalOutcome = Outcome.RELEASE_UNCONFIRMED;
         Hold hold =
-            addHold(winner.id(), new Hold(winner.path(), route, retry, /* predecessor= */ null));
+            addHold(
+                winner.id(),
+                new Hold(pending, winner.path(), route, retry, /* predecessor= */ null));
         pending.reportDeferral();
         addEvictions(hold, pending, selector);
         runEvictions(hold);
@@ -226,7 +260,12 @@ final class Preemptor {
           pending.searchCount = 0;
           addHold(
               winner.id(),
-              new Hold(winner.path(), Objects.requireNonNull(found).route(), retry, predecessor));
+              new Hold(
+                  pending,
+                  winner.path(),
+                  Objects.requireNonNull(found).route(),
+                  retry,
+                  predecessor));
           return null;
         }
       }
@@ -279,6 +318,7 @@ final class Preemptor {
 
   /** A victim may be released, or moved by an inventory change, before its task runs. */
   private void addEvictions(Hold hold, PendingProposal pending, VictimSelector selector) {
+    hold.selector = selector;
     Consumer<ReservationRecord> evictor =
         planner.createEvictor(pending.getMemoryBudget(), selector);
     for (int slot : selector.listVictimSlots()) {
@@ -390,16 +430,22 @@ final class Preemptor {
               .allMatch(link -> bookings.hasCapacity(link, hold.path));
       extendDeadline(hold, servedLinks);
       hold.hasEnded =
-          hold.predecessor == null
-              ? fits || scheduler.getNanos() - hold.deadlineNanos >= 0
-              : hold.predecessor.hasEnded;
+          hold.isCancelled
+              || (hold.predecessor == null
+                  ? fits || scheduler.getNanos() - hold.deadlineNanos >= 0
+                  : hold.predecessor.hasEnded);
       if (!hold.hasEnded) {
         keepHold(hold);
         continue;
       }
       hold.ids.forEach(id -> holdsById.remove(id, hold));
       deferredTasks.addAll(hold.deferredTasks);
-      if (hold.predecessor == null) {
+      deferredCount -= hold.deferredTasks.size();
+      if (hold.isCancelled) {
+        hold.pending.preemption = null;
+        hold.pending.searchCount = 0;
+        deferredTasks.add(() -> hold.retry.accept(null));
+      } else if (hold.predecessor == null) {
         if (fits) {
           servedLinks.addAll(IntList.of(hold.directedLinks));
         }
@@ -417,7 +463,6 @@ final class Preemptor {
     while (canAddHold() && !waitingWinners.isEmpty()) {
       waitingWinners.removeFirst().run();
     }
-    deferredCount -= deferredTasks.size();
     deferredTasks.forEach(Runnable::run);
     if (!holds.isEmpty() || !waitingWinners.isEmpty()) {
       schedulePoll();

@@ -1,5 +1,6 @@
 package org.netquorum.reservation.admission;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -81,9 +82,12 @@ final class RestorationRules {
     return pending.proposal.getRestore().getChanges(pending.changeIndex);
   }
 
-  private void decideChange(PendingProposal pending, List<Route> candidates) {
+  private void decideChange(PendingProposal pending, List<Route> proposed) {
     Restore.Change change = getChange(pending);
     ReservationRecord record = state.getRecord(change.getSlot());
+    boolean isInvolved = record != null && preemptor.isInvolved(record.id());
+    List<Route> candidates =
+        record != null && isInvolved ? selectRoutesDuringHold(record, proposed) : proposed;
     Outcome outcome;
     if (record == null
         || !record.hasSamePathSince(change.getExpectedRevision())
@@ -92,9 +96,8 @@ final class RestorationRules {
         || repeatsRetirement(change, record)
         || (change.getIsEviction() && !isEvictable(record))) {
       outcome = Outcome.SUPERSEDED;
-    } else if (preemptor.isInvolved(record.id())) {
-      pending.reportDeferral();
-      preemptor.deferTask(record.id(), () -> decideChange(pending, candidates));
+    } else if (isInvolved && (candidates.isEmpty() || !isRestoration(pending))) {
+      deferChange(pending, record, () -> decideChange(pending, proposed));
       return;
     } else if (isOptional(change) && Routes.entersDrain(state.getInventory(), record, candidates)) {
       outcome = Outcome.CONFLICT;
@@ -169,6 +172,59 @@ final class RestorationRules {
         .addRestorationResult(
             pending.origin.id(), change.getSlot(), change.getExpectedRevision(), outcome);
     log.endDecision(contexts.createContext(pending, change, state.getInventory()));
+  }
+
+  /** A winner may take none of {@code routes}, and a victim those without a link it must leave. */
+  private List<Route> selectRoutesDuringHold(ReservationRecord record, List<Route> routes) {
+    VictimSelector selector = preemptor.findVictimSelector(record.id());
+    return selector == null
+        ? List.of()
+        : routes.stream()
+            .filter(route ->
+                Arrays.stream(Routes.getAllLinks(route))
+                    .noneMatch(link -> selector.isShortLink(record, link)))
+            .toList();
+  }
+
+  /**
+   * Runs {@code retry} after the preemption that {@code record} is involved in. A broken path does
+   * not wait: it cancels its own preemption for another purpose, and a victim gets a detour.
+   */
+  private void deferChange(PendingProposal pending, ReservationRecord record, Runnable retry) {
+    PendingProposal winner = preemptor.findWinnerProposal(record.id());
+    boolean isBroken = isRestoration(pending) && record.phase() == Phase.ACTIVE;
+    if (isBroken && winner != null && !isRestoration(winner)) {
+      preemptor.cancelHold(record.id(), retry);
+    } else if (!isBroken || !trySearchForVictim(pending, record, retry)) {
+      pending.reportDeferral();
+      preemptor.deferTask(record.id(), retry);
+    }
+  }
+
+  /** The origin sees no holds, so its candidates may all return to the winner's links. */
+  private boolean trySearchForVictim(
+      PendingProposal pending, ReservationRecord record, Runnable onFailure) {
+    VictimSelector selector = preemptor.findVictimSelector(record.id());
+    if (selector == null || getChange(pending).getCandidatesCount() == 0 || !record.canAddPath()) {
+      return false;
+    }
+    LinkBookings bookings = state.getBookings();
+    PathRequirement path = PathRequirement.ofMove(record, record.bandwidthMbps());
+    return searches.<Route>trySearch(
+        pending,
+        search ->
+            search.findRoute(
+                bookings,
+                path,
+                selector.createDetourFilter(bookings, record),
+                /* isRestoration= */ true),
+        route -> decideChange(pending, List.of(route)),
+        onFailure);
+  }
+
+  /** Returns whether {@code pending} is the change of a record that carries no traffic. */
+  private static boolean isRestoration(PendingProposal pending) {
+    return pending.proposal.hasRestore() && !keepsPathOnFailure(getChange(pending));
   }
 
   private boolean meetsLostTraffic(ReservationRecord record, List<Route> candidates) {

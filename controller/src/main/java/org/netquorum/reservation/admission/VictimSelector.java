@@ -137,6 +137,12 @@ final class VictimSelector {
         || (victim.isBidirectional() && missingMbps.containsKey(link ^ 1));
   }
 
+  /** Returns the test of the directed links that a detour of {@code victim} may use. */
+  IntPredicate createDetourFilter(LinkBookings bookings, ReservationRecord victim) {
+    PathRequirement detour = PathRequirement.ofMove(victim, victim.bandwidthMbps());
+    return link -> !isShortLink(victim, link) && bookings.canAddPath(link, detour);
+  }
+
   /** Returns the path of a protected {@code victim} that the winner does not need, or null. */
   @Nullable Route findRemainingPath(ReservationRecord victim, PathSearch search) {
     return listExemptPaths(victim)

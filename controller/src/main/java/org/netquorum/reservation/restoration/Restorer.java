@@ -2,8 +2,8 @@ package org.netquorum.reservation.restoration;
 
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -119,9 +119,12 @@ public final class Restorer
    */
   private final IntLinkedOpenHashSet promotedSlots = new IntLinkedOpenHashSet();
 
-  /** The slots whose change is undecided, oldest first. */
-  private final Int2ObjectLinkedOpenHashMap<ProposedBatch> proposalsBySlot =
-      new Int2ObjectLinkedOpenHashMap<>();
+  /** The slots whose change is undecided. */
+  private final Int2ObjectOpenHashMap<ProposedBatch> proposalsBySlot =
+      new Int2ObjectOpenHashMap<>();
+
+  /** The times of the undecided changes that wait for no victims, oldest first. */
+  private final Int2LongLinkedOpenHashMap proposalNanosBySlot = new Int2LongLinkedOpenHashMap();
 
   private final Int2IntOpenHashMap refusalCountsBySlot = new Int2IntOpenHashMap();
 
@@ -226,10 +229,17 @@ public final class Restorer
   @Override
   public void addAffected(ReservationRecord record) {
     int slot = record.slot();
-    if (proposalsBySlot.containsKey(slot)) {
+    if (hasBlockingProposal(slot)) {
       return;
     }
     RestorationAction action = pathHealth.selectAction(record);
+    ProposedBatch preemption = proposalsBySlot.get(slot);
+    if (preemption != null) {
+      if (action.kind() != Kind.RESTORE && action.kind() != Kind.PROMOTE) {
+        return;
+      }
+      preemption.abandonProposal(slot);
+    }
     RestorationClass restorationClass = pathHealth.selectClass(record, action);
     if (action.kind() == Kind.PROMOTE) {
       if (promotedSlots.isEmpty()) {
@@ -239,6 +249,15 @@ public final class Restorer
     } else if (restorationClass != null) {
       getQueue(restorationClass).addRecord(record, action);
     }
+  }
+
+  /** A preemption for a record whose path worked may last long, so a failure replaces it. */
+  private boolean hasBlockingProposal(int slot) {
+    ProposedBatch batch = proposalsBySlot.get(slot);
+    return batch != null
+        && !(batch.mayPreempt
+            && (batch.restorationClass == RestorationClass.PROTECTION
+                || batch.restorationClass == RestorationClass.MOVE));
   }
 
   /** Reads no record while all have the same priority. */
@@ -304,10 +323,9 @@ public final class Restorer
   @Override
   public long getProgressTimeoutNanos() {
     long undecidedNanos =
-        proposalsBySlot.isEmpty()
+        proposalNanosBySlot.isEmpty()
             ? 0
-            : scheduler.getNanos()
-                - proposalsBySlot.get(proposalsBySlot.firstIntKey()).proposalNanos;
+            : scheduler.getNanos() - proposalNanosBySlot.get(proposalNanosBySlot.firstIntKey());
     return Math.max(
         MIN_PROGRESS_TIMEOUT_NANOS, 2 * Math.max(undecidedNanos, log.getDecisionLatencyNanos()));
   }
@@ -338,7 +356,7 @@ public final class Restorer
   public boolean isRestoring(int slot, boolean isFlapping) {
     return brokenRecords.containsSlot(slot)
         || (isFlapping && flappingRecords.containsSlot(slot))
-        || proposalsBySlot.containsKey(slot);
+        || hasBlockingProposal(slot);
   }
 
   /** Adds nothing to a backlog, which would otherwise never end. */
@@ -679,16 +697,23 @@ public final class Restorer
     void removeProposal(int slot) {
       proposalsBySlot.remove(slot);
       if (!mayPreempt) {
+        proposalNanosBySlot.remove(slot);
         window.getCommits().recordEnd(proposalNanos, scheduler.getNanos());
       }
+    }
+
+    /** The leader may still decide the change. */
+    void abandonProposal(int slot) {
+      undecidedRevisionsBySlot.remove(slot);
+      removeProposal(slot);
+      window.endChange(proposalNanos, /* isCompleted= */ false);
     }
 
     /** Searches again, since the links may have changed meanwhile. */
     @Override
     public void onLost() {
       for (int slot : undecidedRevisionsBySlot.keySet().toIntArray()) {
-        removeProposal(slot);
-        window.endChange(proposalNanos, /* isCompleted= */ false);
+        abandonProposal(slot);
         ReservationRecord record = state.getRecord(slot);
         if (record != null && pathHealth.needsPath(record)) {
           addAffected(record);
@@ -905,6 +930,7 @@ public final class Restorer
       backgroundWindow.cancelInstallation(slot);
       batch.window.startChange();
       if (!batch.mayPreempt) {
+        proposalNanosBySlot.put(slot, batch.proposalNanos);
         batch.window.getCommits().recordProposal();
       }
     }
