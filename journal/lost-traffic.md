@@ -23,7 +23,7 @@ A cluster that never overbooks must therefore, in both, either limit the source'
 ## The bound
 
 An *entry link* leads from an unlisted switch to a listed one, and has its carrier and no closed gate. Its packets can follow only rules from before the break: any such rule of its target, and after that segment any such rule of the switch where it ends.
-`LostTrafficTracker` follows these. On each link that it reaches, the *excess* of an entry link is its capacity or confirmed limit, minus what the paths over it book there. Beyond 64 entry links or 524,288 rules, the sum of their capacities counts on every link with rules, and nothing is limited.
+`LostTrafficTracker` follows these. On each link that it reaches, the *excess* of an entry link is its confirmed limit, or else the higher of its capacity and its port speed, minus what the paths over it book there. Beyond 64 entry links or 524,288 rules, the sum of their capacities counts on every link with rules, and nothing is limited.
 An egress port with a declared capacity counts as a link if its service rule is that old.
 A switch that was added after the break does not count, or each newly cabled switch would withhold bandwidth ever after a restore. That needs the number of switches at the break, in version 5 snapshots.
 
@@ -34,7 +34,7 @@ A reserve or resize that does not fit beside the excess gets another route, or w
 Every 100 ms, `LostTrafficLimiter` checks whether the bookings, the waiting requests and the excess fit on each reached link. If not, it divides the spare bandwidth among the entry links and logs their limits.
 Since it starts from the state, it covers every cause at once: the backup's own paths, standby paths, detours, restorations, victims and a returning carrier.
 
-- A limit is a second segment entry of priority 50001 with a meter, or a drop rule for 0. It takes the table entry that is booked for the link's gate, and a meter only if one is unbooked.
+- A limit is a second segment entry of priority 50001 with a meter, or a drop rule for 0. It takes the table entry that is booked for the link's gate, and a meter only if one is unbooked. No reserve gets that meter, and its bucket holds the bursts of all booked paths.
 - As with a gate, the bound falls only when the target's confirmation is logged, after its flow cache. The listing of the source removes the limit.
 - It is never below the booked traffic. The neighbor's meter counts the labels, which the source's does not, so that minimum is 1.2 times the booking for IPv4, and 1.5 times for Ethernet.
 - It takes 7/8 of its share, and stays while it is above half of it. Half was the first choice, but then a write of 5 Mbit/s would halve a lost 900. A release raises it again.
@@ -65,7 +65,10 @@ In 25 seeds, 15 of the 360 writes that got neither `NOT_FOUND` nor `STALE_VIEW` 
 ## What remains
 
 - Paths other than those of reserves and resizes do not wait for the limit, so their link can be overbooked until it is installed. The same holds between a switch's listing and its rule changes, and for a restarted neighbor.
+- The minimum covers all bookings of the entry link, wherever they go. If the lost history has moved that bandwidth to one link, the backup's other paths and restorations overbook it until the source connects: a tester had meters of 1,800 Mbit/s on 1,000.
+  A lower limit would cut booked traffic after a restore that lost nothing. A meter per top label would help in that test, but not behind a second segment.
+- A capacity that was raised after the backup is missed beyond the speed that the port reports.
 - Nothing limits per-hop paths, the links that leave an unlisted switch, more than 64 entry links, or a switch that the backup lacks, once it is added.
-- A meter drops packets of all reservations of its link. Valid ones lose packets if lost traffic exceeds the limit, or if many of them burst at once at the minimum.
+- A meter drops packets of all reservations of its link. Valid ones lose packets if lost traffic exceeds the limit.
 - The excess at the minimum stays withheld. A preempting request on a reached link is refused, since its victims free only its own bandwidth.
 - A moved path is cut, unless the backup has all its rules. A lost one with such rules is delivered ([SECURITY-874](bugs/SECURITY-874-lost-path-uses-restored-rules.md)).

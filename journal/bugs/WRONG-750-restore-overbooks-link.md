@@ -16,6 +16,8 @@
 | `accept-disks`, and a return to old directories | Covered from cluster version 5 |
 | A restoration or a [preemption victim](WRONG-830-victim-detour-ignores-lost-traffic.md) without another route, a new standby path, the detours of a removal, and the backup's own paths | Covered once the limit is installed, which they do not wait for |
 | Per-hop paths, a neighbor without a free meter, and more than 64 entry links | Open. Only reserves, resizes and planned moves avoid that traffic |
+| The lowest limit, if the lost history has moved the source's bookings toward one link | Open, and lasting. A tester of restores found it |
+| The last free meters, and a raised capacity | [WRONG-875](WRONG-875-reserve-removes-traffic-limit.md), [WRONG-876](WRONG-876-restore-ignores-raised-capacity.md) |
 | A restore keeps the backup's `CLOSED` gates | Refuted. It runs the same function as `accept-disks`, which makes them `CLOSING` |
 | A drain counts only the backup's paths | [WRONG-870](WRONG-870-drain-ignores-moved-paths.md) |
 
@@ -23,4 +25,4 @@
 
 **Cost.** A log operation, and a meter per limited link. A write that needed a limit took 0.63 s on Open vSwitch.
 
-**Expected failure.** `LostTrafficTest.restorationPrecedesTheLimitThatItNeeds`.
+**Expected failures.** `LostTrafficTest.restorationPrecedesTheLimitThatItNeeds` and `lowestLimitPassesBandwidthThatIsBookedTowardAnotherLink`.

@@ -43,7 +43,7 @@ public final class LostTrafficPolicy {
   public TrafficLimit getLimit(int directedLink) {
     TrafficLimit limit = limitsByLink.get(directedLink);
     return limit == null
-        ? new TrafficLimit(directedLink, TrafficLimit.NO_LIMIT, TrafficLimit.NO_LIMIT, 0)
+        ? new TrafficLimit(directedLink, TrafficLimit.NO_LIMIT, TrafficLimit.NO_LIMIT, 0, 0)
         : limit;
   }
 

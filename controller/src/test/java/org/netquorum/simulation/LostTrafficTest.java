@@ -10,8 +10,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.netquorum.api.InventoryServiceGrpc;
 import org.netquorum.api.Link;
 import org.netquorum.api.Match;
 import org.netquorum.api.Reason;
@@ -22,6 +24,7 @@ import org.netquorum.api.ReserveRequest;
 import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.SwitchMessage.Meter;
 import org.netquorum.southbound.openflow.TransitRules;
 
 /**
@@ -198,6 +201,88 @@ class LostTrafficTest extends ThreeRouteFixture {
     assertNull(findLimitRule());
   }
 
+  /** WRONG-875. Three links lead from a to x, and the third is too slow to need a limit. */
+  @Test
+  void reservesNeitherRemoveALimitNorTakeItsMeter() {
+    Topology.Builder topology = createTopology(2000);
+    topology.getNodesBuilder(2).setMaxMeters(8);
+    topology.addLinks(createLinkFromX("z", /* port= */ 3, 1000));
+    topology.addLinks(createLinkFromX("a", /* port= */ 4, 1000).setTargetPort(4));
+    topology.addLinks(createLinkFromX("a", /* port= */ 5, 1).setTargetPort(5));
+    startCluster(topology);
+    loseGrowth();
+    reserve(createRequest("added", "xb", 900, 1000));
+    for (int index = 0; index < 5; index++) {
+      reserve(createRequest("small" + index, "xz", 1, 3000));
+    }
+    assertReserveRefused(createRequest("last", "xz", 1, 3000).toBuilder().setDryRun(true).build());
+    assertReserveRefused(createRequest("last", "xz", 1, 3000));
+    deployment.getEvents().runFor(5_000);
+    assertTrue(getGrownMbps() <= 100);
+    assertEquals(8, getSwitch("x").getTables().listMeters().size());
+
+    getSwitch("a").setControllers(MEMBER_IDS);
+    deployment.getEvents().runFor(10_000);
+    reserve(createRequest("last", "xz", 1, 3000));
+  }
+
+  /** WRONG-876. */
+  @Test
+  void portSpeedBoundsALinkWhoseCapacityTheLostHistoryHasRaised() {
+    Topology.Builder topology = createTopology(2000);
+    topology.getLinksBuilder(FIRST_LINK_OF_X).setCapacityMbps(100);
+    startCluster(topology);
+    getSwitch("x").setPortSpeed(/* port= */ 1, 1000);
+    loseGrowth(() ->
+        call(
+            InventoryServiceGrpc.getLoadTopologyMethod(),
+            Topology.newBuilder()
+                .addLinks(createTopology(2000).getLinks(FIRST_LINK_OF_X))
+                .build()));
+    assertEquals(900, getGrownMbps());
+    reserve(createRequest("added", "xb", 800, 1000));
+    assertTrue(isDelivered(grown) && getGrownMbps() <= 200);
+  }
+
+  /** OUTAGE-877. */
+  @Test
+  void limitPassesTheBurstsOfAllReservationsOfItsLink() {
+    startCluster(1000);
+    IntStream.range(0, 9).forEach(index -> reserve(createRequest("r" + index, 10, 2000)));
+    loseHistory(() -> {});
+    reserve(createRequest("added", "xb", 880, 1000));
+    long sourceKilobits =
+        getSwitch("a").getTables().listMeters().stream().mapToLong(Meter::burstKilobits).sum();
+    Meter limitMeter = findLimitMeter().orElseThrow();
+    // The labels add a fifth to the shortest frames.
+    assertTrue(5 * limitMeter.burstKilobits() >= 6 * sourceKilobits, limitMeter::toString);
+
+    deployment.getHosts().forEach(ControllerHost::cutPower);
+    deployment.getHosts().forEach(ControllerHost::startProcess);
+    deployment.getEvents().runFor(15_000);
+    assertEquals(limitMeter, findLimitMeter().orElseThrow());
+  }
+
+  @Test
+  void lowestLimitPassesBandwidthThatIsBookedTowardAnotherLink() {
+    Topology.Builder topology = createTopology(2000);
+    topology.getLinksBuilder(FIRST_LINK_OF_Z).setCapacityMbps(100);
+    topology.addLinks(createLinkFromX("z", /* port= */ 3, 1000));
+    startCluster(topology);
+    reserve(createRequest("side", "az", 800, 4000));
+    reserve(createRequest("local", "xb", 900, 1000));
+    loseGrowth(() -> {
+      for (String id : List.of("side", "local")) {
+        call(
+            ReservationServiceGrpc.getReleaseMethod(),
+            ReleaseRequest.newBuilder().setId(id).build());
+      }
+    });
+    assertEquals("xb", readPaths().get("local"));
+    expectFailure(
+        "WRONG-750", "1800 Mbit/s", () -> assertTrue(getGrownMbps() <= 100, "1800 Mbit/s on 1000"));
+  }
+
   @Test
   void requestThatNoLimitMakesFitChangesNothing() {
     startCluster(1000);
@@ -360,15 +445,16 @@ class LostTrafficTest extends ThreeRouteFixture {
     return getSwitch("x").getTables().findRule(TransitRules.getLimitKey(/* inPort= */ 1));
   }
 
+  private Optional<Meter> findLimitMeter() {
+    FlowRule limitRule = findLimitRule();
+    return getSwitch("x").getTables().listMeters().stream()
+        .filter(meter -> limitRule != null && meter.meterId() == limitRule.meterId())
+        .findAny();
+  }
+
   /** Returns the rate that the meters of a and x admit for the grown reservation. */
   private long getGrownMbps() {
-    FlowRule limitRule = findLimitRule();
-    long limitKbps =
-        getSwitch("x").getTables().listMeters().stream()
-            .filter(meter -> limitRule != null && meter.meterId() == limitRule.meterId())
-            .mapToLong(meter -> meter.rateKbps())
-            .findAny()
-            .orElse(Long.MAX_VALUE);
+    long limitKbps = findLimitMeter().map(Meter::rateKbps).orElse(Long.MAX_VALUE);
     return Math.min(limitKbps, deployment.getDataPlane().tracePacket(grown).rateKbps()) / 1000;
   }
 

@@ -49,6 +49,7 @@ public final class SimulatedSwitch implements SwitchTables.Device {
   private final int index;
   private final SwitchTables tables;
   private final Map<Integer, Boolean> upByPort = new TreeMap<>();
+  private final Map<Integer, Integer> speedsMbpsByPort = new TreeMap<>();
   private final Map<Integer, ControlConnection> connections = new TreeMap<>();
 
   /** By match: the time at which the switch last refused a drop rule. */
@@ -181,9 +182,19 @@ public final class SimulatedSwitch implements SwitchTables.Device {
         new SwitchMessage.PortStatus(describePort(port), false));
   }
 
+  void setPortSpeed(int port, int speedMbps) {
+    speedsMbpsByPort.put(port, speedMbps);
+    setPortUp(port, isPortUp(port));
+  }
+
   private Port describePort(int port) {
     boolean isUp = upByPort.get(port);
-    return new Port(port, isUp, /* live= */ isUp && tables.model.isOpenVSwitch(), 0, 0);
+    return new Port(
+        port,
+        isUp,
+        /* live= */ isUp && tables.model.isOpenVSwitch(),
+        speedsMbpsByPort.getOrDefault(port, 0),
+        0);
   }
 
   @Override

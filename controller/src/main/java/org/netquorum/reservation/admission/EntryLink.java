@@ -22,6 +22,8 @@ import org.netquorum.reservation.state.ReplicaState;
  */
 final class EntryLink {
   final int link;
+
+  /** The most that it carries without a limit. */
   final long capacityMbps;
 
   /** The bandwidth that was booked on {@link #link} when this object was created. */
@@ -44,10 +46,17 @@ final class EntryLink {
   /** The booked paths with segments, in Mbit/s times the bytes of a shortest frame with labels. */
   private long labeledVolume;
 
-  EntryLink(ReplicaState state, LostTrafficResources resources, int link, IntSet segmentResources) {
+  private int labeledPathCount;
+
+  EntryLink(
+      ReplicaState state,
+      LostTrafficResources resources,
+      int link,
+      long capacityMbps,
+      IntSet segmentResources) {
     this.link = link;
     this.segmentResources = segmentResources;
-    capacityMbps = state.getInventory().getCapacityMbps(link);
+    this.capacityMbps = capacityMbps;
     bookedMbps = state.getBookings().getBookedMbps(link);
     state
         .getIndex()
@@ -72,6 +81,7 @@ final class EntryLink {
                   ? resources.findEgressPort(record.getSource(), record.getInPort())
                   : resources.findEgressPort(record.getDestination(), record.getEgressPort());
       if (record.hasSegments(path)) {
+        labeledPathCount++;
         labeledVolume +=
             (long) record.getBookedMbps(path)
                 * (PathOverhead.MIN_FRAME_BYTES
@@ -129,6 +139,11 @@ final class EntryLink {
   /** Returns the lowest limit that passes the booked traffic, even in the shortest frames. */
   long getMinLimitMbps() {
     return Math.ceilDiv(labeledVolume, PathOverhead.MIN_FRAME_BYTES);
+  }
+
+  /** Returns the number of booked paths that a limit covers. */
+  int getLabeledPathCount() {
+    return labeledPathCount;
   }
 
   /** Returns the most that it sends on {@code resource} beyond the bookings, under a limit. */

@@ -3,6 +3,7 @@ package org.netquorum.reservation.admission;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DecisionCause;
+import org.netquorum.model.Demand;
 import org.netquorum.model.LostTrafficPolicy;
 import org.netquorum.model.SwitchState;
 import org.netquorum.model.SwitchStateTable;
@@ -59,7 +61,7 @@ final class LostTrafficLimiter {
   private List<EntryLink> indexedEntries = List.of();
   private int pairCount;
 
-  /** The entry links whose target has a free meter for each of them. */
+  /** The entry links that have a limit, or whose target has a free meter for each of them. */
   private final Set<EntryLink> limitableEntries = new HashSet<>();
 
   LostTrafficLimiter(
@@ -136,32 +138,38 @@ final class LostTrafficLimiter {
     long nowNanos = scheduler.getNanos();
     demandsByResource.values().removeIf(demand -> nowNanos - demand.deadlineNanos() >= 0);
     LostTrafficPolicy policy = state.getLostTrafficPolicy();
-    Map<Integer, Long> limitsByLink = selectChangedLimits(policy);
-    if (!limitsByLink.isEmpty()) {
-      long sequence = log.getWriter().getSequence();
-      List<TrafficLimit> limits = new ArrayList<>();
-      limitsByLink.forEach(
-          (link, mbps) -> limits.add(policy.getLimit(link).withLimit(mbps, sequence)));
+    Collection<TrafficLimit> limits = selectChangedLimits(policy);
+    if (!limits.isEmpty()) {
       log.getWriter().addSetLostTraffic(LostTrafficCodec.encodeChange(limits));
       log.endDecision();
     }
   }
 
-  private Map<Integer, Long> selectChangedLimits(LostTrafficPolicy policy) {
+  private Collection<TrafficLimit> selectChangedLimits(LostTrafficPolicy policy) {
     List<EntryLink> entries = tracker.listTracedLinks();
     indexEntries(entries);
     limitableEntries.clear();
     entries.stream().filter(this::canLimit).forEach(limitableEntries::add);
-    Map<Integer, Long> changesByLink = new HashMap<>();
-    policy.listLimits().forEach(limit -> changesByLink.put(limit.link(), TrafficLimit.NO_LIMIT));
+    long sequence = log.getWriter().getSequence();
+    Map<Integer, TrafficLimit> changesByLink = new HashMap<>();
+    for (TrafficLimit limit : policy.listLimits()) {
+      changesByLink.put(
+          limit.link(), limit.withLimit(TrafficLimit.NO_LIMIT, /* newPathCount= */ 0, sequence));
+    }
     Map<EntryLink, Long> maxLimits = computeMaxLimits();
     for (EntryLink entry : entries) {
-      long currentMbps = policy.getLimit(entry.link).limitMbps();
+      TrafficLimit current = policy.getLimit(entry.link);
       long limitMbps =
-          selectLimit(entry, currentMbps, maxLimits.getOrDefault(entry, TrafficLimit.NO_LIMIT));
-      changesByLink.compute(entry.link, (_, _) -> limitMbps == currentMbps ? null : limitMbps);
+          selectLimit(
+              entry, current.limitMbps(), maxLimits.getOrDefault(entry, TrafficLimit.NO_LIMIT));
+      int pathCount = limitMbps == TrafficLimit.NO_LIMIT ? 0 : entry.getLabeledPathCount();
+      if (limitMbps == current.limitMbps() && pathCount <= current.pathCount()) {
+        changesByLink.remove(entry.link);
+      } else {
+        changesByLink.put(entry.link, current.withLimit(limitMbps, pathCount, sequence));
+      }
     }
-    return changesByLink;
+    return changesByLink.values();
   }
 
   private void indexEntries(List<EntryLink> entries) {
@@ -240,16 +248,42 @@ final class LostTrafficLimiter {
     return keepsLimit ? currentMbps : maxMbps - rangeMbps / SLACK_DIVISOR;
   }
 
-  /** The rule takes the entry that is booked for the link's gate, but no meter is booked. */
+  /**
+   * The rule takes the entry that is booked for the link's gate, but no meter is booked. An
+   * existing limit stays, since bookings depend on it.
+   */
   private boolean canLimit(EntryLink entry) {
     Inventory inventory = state.getInventory();
     int target = inventory.getTarget(entry.link);
+    return state.getLostTrafficPolicy().getLimit(entry.link).limitMbps() != TrafficLimit.NO_LIMIT
+        || getFreeMeterCount(target)
+            >= indexedEntries.stream()
+                .filter(other -> inventory.getTarget(other.link) == target)
+                .count();
+  }
+
+  /** Returns whether limits hold all unbooked meters of an ingress switch of {@code demand}. */
+  boolean holdsLastMeters(Demand demand) {
+    LostTrafficPolicy policy = state.getLostTrafficPolicy();
+    return !policy.isEmpty()
+        && demand.listDirections().stream()
+            .anyMatch(direction -> holdsLastMeters(policy, direction.source()));
+  }
+
+  /** A switch that is full by its bookings has a refusal of its own. */
+  private boolean holdsLastMeters(LostTrafficPolicy policy, int switchIndex) {
+    int freeCount = getFreeMeterCount(switchIndex);
+    return freeCount > 0
+        && freeCount
+            <= policy.listLimits().stream()
+                .filter(limit -> state.getInventory().getTarget(limit.link()) == switchIndex)
+                .count();
+  }
+
+  private int getFreeMeterCount(int switchIndex) {
     return state
-            .getBookings()
-            .getTables()
-            .getFreeCount(target, TableKind.METERS, /* mayUseHeadroom= */ true)
-        >= indexedEntries.stream()
-            .filter(other -> inventory.getTarget(other.link) == target)
-            .count();
+        .getBookings()
+        .getTables()
+        .getFreeCount(switchIndex, TableKind.METERS, /* mayUseHeadroom= */ true);
   }
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.inventory.Inventory;
@@ -46,6 +47,7 @@ final class LostTrafficTracker {
   private PortGates gates = PortGates.NONE;
 
   private IntList entryLinks = IntList.of();
+  private long[] entryCapacitiesMbps = {};
   private long totalCapacityMbps;
 
   /** Empty if {@link #entryLinks} exceeds a limit of the trace. */
@@ -118,7 +120,8 @@ final class LostTrafficTracker {
             .map(entry ->
                 entry.bookedMbps == state.getBookings().getBookedMbps(entry.link)
                     ? entry
-                    : new EntryLink(state, resources, entry.link, entry.segmentResources))
+                    : new EntryLink(
+                        state, resources, entry.link, entry.capacityMbps, entry.segmentResources))
             .toList();
     if (!links.equals(tracedLinks)) {
       tracedLinks = links;
@@ -160,13 +163,26 @@ final class LostTrafficTracker {
       viewChangeCount = changeCount;
       listedSwitchCount = listedCount;
       IntList links = findEntryLinks();
-      if (hasNewState || !links.equals(entryLinks)) {
+      long[] capacitiesMbps = links.intStream().mapToLong(this::computeCapacityMbps).toArray();
+      if (hasNewState
+          || !links.equals(entryLinks)
+          || !Arrays.equals(capacitiesMbps, entryCapacitiesMbps)) {
+        entryCapacitiesMbps = capacitiesMbps;
         entryLinks = links;
-        totalCapacityMbps = links.intStream().mapToLong(inventory::getCapacityMbps).sum();
+        totalCapacityMbps = Arrays.stream(capacitiesMbps).sum();
         tracedLinks = traceEntryLinks();
         boundPolicy = null;
       }
     }
+  }
+
+  /** The lost history may have raised the declared capacity, up to the speed of the port. */
+  private long computeCapacityMbps(int entryLink) {
+    Inventory inventory = state.getInventory();
+    return Math.max(
+        inventory.getCapacityMbps(entryLink),
+        switchStates.getPortSpeedMbps(
+            inventory.getTarget(entryLink), inventory.getTargetPort(entryLink)));
   }
 
   private IntList findEntryLinks() {
@@ -201,7 +217,9 @@ final class LostTrafficTracker {
       if (remainingRuleCount <= 0) {
         return List.of();
       }
-      traced.add(new EntryLink(state, resources, entryLink, trace.reached));
+      traced.add(
+          new EntryLink(
+              state, resources, entryLink, computeCapacityMbps(entryLink), trace.reached));
     }
     return traced;
   }

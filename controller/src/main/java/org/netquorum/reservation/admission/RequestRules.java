@@ -465,8 +465,9 @@ final class RequestRules {
     if (isSuperseded) {
       return Outcome.SUPERSEDED;
     }
-    return !pending.assumesTrafficLimits
-            && meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList())
+    return limiter.holdsLastMeters(demand)
+            || (!pending.assumesTrafficLimits
+                && meetsLostTraffic(request, /* resize= */ null, request.getCandidatesList()))
         ? Outcome.RELEASE_UNCONFIRMED
         : pathRules.createRecord(
             pending.getMemoryBudget(), request, demand, isAwaited(pending, demand));

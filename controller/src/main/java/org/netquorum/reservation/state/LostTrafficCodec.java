@@ -15,13 +15,18 @@ public final class LostTrafficCodec {
         .setLink(limit.link())
         .setLimitMbps(limit.limitMbps())
         .setBoundMbps(limit.boundMbps())
+        .setPathCount(limit.pathCount())
         .setNumber(limit.number())
         .build();
   }
 
   public static TrafficLimit decodeLimit(StoredTrafficLimit stored) {
     return new TrafficLimit(
-        stored.getLink(), stored.getLimitMbps(), stored.getBoundMbps(), stored.getNumber());
+        stored.getLink(),
+        stored.getLimitMbps(),
+        stored.getBoundMbps(),
+        stored.getPathCount(),
+        stored.getNumber());
   }
 
   public static StoredLostTraffic encodeChange(Collection<TrafficLimit> changedLimits) {

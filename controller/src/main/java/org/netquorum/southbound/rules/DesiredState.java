@@ -18,8 +18,14 @@ record DesiredState(
   /**
    * The rate of the installed rule's meter, or with {@code isSpare} that of a second meter, which
    * carries no traffic until a later rule names it.
+   *
+   * @param pathCount the number of paths whose bursts a transit meter must pass, or 0
    */
-  record MeterRate(boolean isSpare, long rateKbps) {}
+  record MeterRate(boolean isSpare, long rateKbps, int pathCount) {
+    MeterRate(boolean isSpare, long rateKbps) {
+      this(isSpare, rateKbps, 0);
+    }
+  }
 
   static DesiredState of(@Nullable FlowRule rule) {
     return new DesiredState(rule, null, null);

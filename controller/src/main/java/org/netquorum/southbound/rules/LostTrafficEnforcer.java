@@ -45,13 +45,13 @@ final class LostTrafficEnforcer {
       // A limit takes the entry of the port's gate, and must not bypass the peer guard.
       if (limit.limitMbps() != TrafficLimit.NO_LIMIT && !table.getGates().isPortClosed(port)) {
         var entry = (TrafficLimitEntry) table.getFixedEntry(TransitRules.getLimitKey(port));
-        entry.setLimit(table.acceptsLabelStacks(port) ? limit.limitMbps() : 0);
+        entry.setLimit(table.acceptsLabelStacks(port) ? limit.limitMbps() : 0, limit.pathCount());
         entries.put(limit, entry);
       }
     }
     entriesByLimit.values().stream()
         .filter(entry -> !entries.containsValue(entry))
-        .forEach(entry -> entry.setLimit(TrafficLimit.NO_LIMIT));
+        .forEach(entry -> entry.setLimit(TrafficLimit.NO_LIMIT, /* newPathCount= */ 0));
     entriesByLimit = entries;
     schedulePoll(POLL_PERIOD_NANOS);
   }

@@ -24,7 +24,7 @@ final class MeterTable {
   private final class Meter extends TableEntry {
     final int id;
     long rateKbps = ABSENT;
-    boolean hasOtherBurst;
+    long burstKilobits;
     int referenceCount;
     Deletion deletion = Deletion.NONE;
 
@@ -162,8 +162,15 @@ final class MeterTable {
 
   /** Returns whether the meter has {@code rateKbps} and the configured burst. */
   boolean isConfigured(int meterId, long rateKbps) {
+    return isConfigured(meterId, rateKbps, /* pathCount= */ 0);
+  }
+
+  /** See {@link MeterBurst#computeKilobits(long, int)}. */
+  boolean isConfigured(int meterId, long rateKbps, int pathCount) {
     Meter meter = metersById.get(meterId);
-    return meter != null && meter.rateKbps == rateKbps && !meter.hasOtherBurst;
+    return meter != null
+        && meter.rateKbps == rateKbps
+        && meter.burstKilobits == burst.computeKilobits(rateKbps, pathCount);
   }
 
   /** Returns whether a listed meter agrees with this table. */
@@ -171,23 +178,17 @@ final class MeterTable {
     Meter meter = metersById.get(listed.meterId());
     return meter != null
         && meter.rateKbps == listed.rateKbps()
-        && meter.hasOtherBurst == hasOtherBurst(listed);
-  }
-
-  private boolean hasOtherBurst(SwitchMessage.Meter listed) {
-    return listed.burstKilobits() != burst.computeKilobits(listed.rateKbps());
+        && meter.burstKilobits == listed.burstKilobits();
   }
 
   void addListedMeter(SwitchMessage.Meter listed) {
-    setRate(listed.meterId(), listed.rateKbps());
-    getMeter(listed.meterId()).hasOtherBurst = hasOtherBurst(listed);
+    setRate(listed.meterId(), listed.rateKbps(), listed.burstKilobits());
   }
 
-  /** Records a meter that was written with the configured burst. */
-  void setRate(int meterId, long rateKbps) {
+  void setRate(int meterId, long rateKbps, long burstKilobits) {
     Meter meter = getMeter(meterId);
     heldCount += meter.rateKbps == ABSENT ? 1 : 0;
     meter.rateKbps = rateKbps;
-    meter.hasOtherBurst = false;
+    meter.burstKilobits = burstKilobits;
   }
 }

@@ -162,10 +162,11 @@ abstract class RuleEntry extends TableEntry implements Runnable {
     MeterTable meters = table.getMeters();
     FlowRule installed = getInstalledRule();
     int meterId = meter.isSpare() || installed == null ? spareMeterId : installed.meterId();
-    if (wasAttempted(METER) || meters.isConfigured(meterId, meter.rateKbps())) {
+    if (wasAttempted(METER) || meters.isConfigured(meterId, meter.rateKbps(), meter.pathCount())) {
       return null;
     }
-    long burstKilobits = table.getContext().meterBurst().computeKilobits(meter.rateKbps());
+    long burstKilobits =
+        table.getContext().meterBurst().computeKilobits(meter.rateKbps(), meter.pathCount());
     return meterId == 0
         ? new TableChange(
             METER, new AddMeter(meters.findFreeId(), meter.rateKbps(), burstKilobits), 1)
@@ -187,10 +188,11 @@ abstract class RuleEntry extends TableEntry implements Runnable {
     FlowRule installed = getInstalledRule();
     switch (change.command()) {
       case AddMeter add -> {
-        meters.setRate(add.meterId(), add.rateKbps());
+        meters.setRate(add.meterId(), add.rateKbps(), add.burstKilobits());
         spareMeterId = add.meterId();
       }
-      case ModifyMeter modify -> meters.setRate(modify.meterId(), modify.rateKbps());
+      case ModifyMeter modify ->
+          meters.setRate(modify.meterId(), modify.rateKbps(), modify.burstKilobits());
       case AddRule(FlowRule rule) -> {
         if (spareMeterId != 0 && rule.meterId() == spareMeterId) {
           spareMeterId = 0;

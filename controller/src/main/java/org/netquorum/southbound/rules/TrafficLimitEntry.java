@@ -10,14 +10,16 @@ import org.netquorum.southbound.rules.DesiredState.MeterRate;
 final class TrafficLimitEntry extends FixedEntry {
   private final int inPort;
   private long limitMbps = TrafficLimit.NO_LIMIT;
+  private int pathCount;
 
   TrafficLimitEntry(RuleTable table, FlowKey key) {
     super(table, key);
     inPort = key.match().inPort();
   }
 
-  void setLimit(long newLimitMbps) {
-    if (limitMbps != newLimitMbps) {
+  void setLimit(long newLimitMbps, int newPathCount) {
+    if (limitMbps != newLimitMbps || pathCount != newPathCount) {
+      pathCount = newPathCount;
       limitMbps = newLimitMbps;
       table.enqueue(this);
     }
@@ -44,12 +46,14 @@ final class TrafficLimitEntry extends FixedEntry {
     if (installed != null && getInstalledRateKbps() != MeterTable.ABSENT) {
       return new DesiredState(
           createRule(installed.meterId()),
-          getInstalledRateKbps() == rateKbps ? null : new MeterRate(false, rateKbps),
+          table.getMeters().isConfigured(installed.meterId(), rateKbps, pathCount)
+              ? null
+              : new MeterRate(false, rateKbps, pathCount),
           null);
     }
-    return table.getMeters().isConfigured(getSpareMeterId(), rateKbps)
+    return table.getMeters().isConfigured(getSpareMeterId(), rateKbps, pathCount)
         ? DesiredState.of(createRule(getSpareMeterId()))
-        : new DesiredState(installed, new MeterRate(true, rateKbps), null);
+        : new DesiredState(installed, new MeterRate(true, rateKbps, pathCount), null);
   }
 
   private FlowRule createRule(int meterId) {
