@@ -413,7 +413,7 @@ An independent model tester read these changes, and ran the five tests that it c
 
 ## Last review before release 0.4.1
 
-An independent model checker read the changes since 77f92c15 that no review covered, and those since 50de52a9. Nobody else has checked its four changes.
+An independent model checker read the changes since 77f92c15 that no review covered, and those since 50de52a9. Nobody else has checked its changes.
 A verdict comes from reading, unless its row names a run.
 
 | Test | Verdict |
@@ -426,7 +426,11 @@ A verdict comes from reading, unless its row names a run.
 | `WebPageTest`, `ScriptedLeader`, `SimulatedProcess` | As strict: the page now reloads itself, and the new costs are zero by default |
 | `LostTrafficTest`, `HistoryBreakTest` | Justified: a neighbor now limits the source, so refusals became successes. The cases assert its rate or the meters, and each remainder is an expected failure |
 | `FullTableRecoveryTest`, both `TableLimitTest`s, `HostIsolationTest`, `LinkProbeTest`, `RevalidationEvidenceTest`, `UnknownLabelTest`, `IsolationContract` | Stricter: expected failures became assertions, or moved to what remains |
-| `ClientFailoverTest` | Justified by OUTAGE-906: a blocked stream now stays only with heartbeats, and a new case requires that a silent one is left |
+| `ClientFailoverTest` | Justified by OUTAGE-906: a blocked stream now stays only with heartbeats, and a new case requires that a silent one is left. Run: the first case fails without its heartbeats |
+| `CompatibilityContract`, restored drains | WRONG-870 justifies a change, but the new check was vacuous: it required at least the recorded count, which is 0, and dropped `blocked`. The ids and the count are exact now, and `blocked` is compared. Run: it passes on the data of 0.4.0, the only release with drains |
+| `PreemptionPlanningTest`, OUTAGE-890 | Its drain moved after the failure. Both orders run now. Run: they pass |
+| `HistoryBreakTest`, the moved path | Justified by SECURITY-873, whose fix undid that of OUTAGE-751. The case is an expected failure again |
+| `ExactChanges` (new) | **A wider excuse:** if two listed reservations share a priority, a removal may take any lower one down unlisted. Not narrowed |
 | `docs/guarantees.md` | No promise was weakened. The exceptions to make before break, and the return to old directories, were in the manual of 0.4.0. The limit at version 4 restricts a new promise, and is WRONG-652 |
 
 The older weakenings:

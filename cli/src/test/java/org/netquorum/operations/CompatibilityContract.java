@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
@@ -243,13 +244,20 @@ abstract class CompatibilityContract {
     // No switch has connected, so any path may have moved onto a drain since the backup.
     JsonNode drains = contents.path("drains").path("drains");
     for (int index = 0; index < drains.size(); index++) {
-      JsonNode restored = getReply("c1", "drains").get("drains").get(index);
-      assertTrue(
-          restored.get("remaining_count").asInt()
-              >= drains.get(index).get("remaining_count").asInt(),
-          restored::toString);
+      // The listing omits the two unconfirmed releases.
+      List<String> expectedIds =
+          Stream.concat(
+                  Stream.of("log-releasing", "snapshot-releasing"),
+                  getReply("c1", "reservations").findParents("state").stream()
+                      .map(reservation -> reservation.get("id").asText()))
+              .sorted()
+              .toList();
+      JsonNode remainingIds =
+          getReply("c1", "drains").get("drains").get(index).get("remaining_ids");
+      assertEquals(expectedIds, remainingIds.valueStream().map(JsonNode::asText).sorted().toList());
       ((ObjectNode) drains.get(index))
-          .remove(List.of("remaining_count", "remaining_ids", "blocked"));
+          .put("remaining_count", expectedIds.size())
+          .set("remaining_ids", remainingIds);
     }
     assertContentsMatch("c1", contents);
   }

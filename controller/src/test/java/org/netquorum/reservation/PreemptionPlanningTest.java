@@ -472,12 +472,18 @@ class PreemptionPlanningTest {
   }
 
   /** OUTAGE-890: both routes to c lead to the same victim. */
-  @Test
-  void standbyPathPreemptsDuringADrainWhoseEndWouldSpareNoVictim() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void standbyPathPreemptsDuringADrainWhoseEndWouldSpareNoVictim(boolean startsDrained) {
     startCluster("a b 100 10", "a c 100 20", "a c 100 30", "c b 100 20");
+    if (startsDrained) {
+      setDrained(2, true);
+    }
     reserveProtected("gold", 50);
     cluster.setLinkState(2, LinkState.DOWN);
-    setDrained(2, true);
+    if (!startsDrained) {
+      setDrained(2, true);
+    }
     cluster.advanceMillis(1000);
     reservePath("bulk", "cb", 100, 7, 20);
     cluster.setLinkState(2, LinkState.UP);
