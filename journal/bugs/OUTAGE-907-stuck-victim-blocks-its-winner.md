@@ -7,8 +7,9 @@
 **Cause.** A selection counted every earlier path as bandwidth that a confirmation would free, so each new hold selected nobody and waited. The victim could not return either, since holds followed each other without a gap.
 
 **Fix.** An earlier path whose successor crosses an overbooked switch counts as reserved, at its priority. It is then a victim like any other, and is marked `DOWN` without a further detour. A higher or equal priority in that state makes the winner search elsewhere.
+A hold decides again about its victims as soon as a limit is learned; without that, the winner waited 6 s per full switch.
 That also covers a move that got stuck without any preemption.
 
 **Test.** `StuckVictimTest`.
 
-**Cost.** The first hold still waits its 6 s. A preemption decodes each record that has a move in progress on its link once more.
+**Cost.** A victim whose first detour is refused is interrupted, even if a second one exists. A preemption decodes each record that has a move in progress on its link once more.

@@ -34,7 +34,9 @@ class StuckVictimTest extends ThreeRouteFixture {
     transitIds.forEach(id -> limitTable(id, 0));
 
     deployment.getDataPlane().setLinkCut(0, true);
-    deployment.getEvents().runFor(40_000);
+    deployment.getEvents().runFor(3_000);
+    assertEquals("gab", readPaths().get("gold"));
+    deployment.getEvents().runFor(30_000);
     assertEquals("gab", readPaths().get("gold"));
   }
 

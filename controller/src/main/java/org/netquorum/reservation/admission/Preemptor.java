@@ -87,8 +87,10 @@ final class Preemptor {
     /** That of the winner, and then those of the victims. */
     final List<String> ids = new ArrayList<>();
 
-    /** One task per victim that is not decided yet. */
-    final ArrayDeque<Runnable> evictions = new ArrayDeque<>(0);
+    /** The ids of the victims that are not decided yet. */
+    final ArrayDeque<String> evictions = new ArrayDeque<>(0);
+
+    Consumer<String> evictVictim = _ -> {};
 
     final List<Runnable> deferredTasks = new ArrayList<>();
     long deadlineNanos;
@@ -321,24 +323,46 @@ final class Preemptor {
     hold.selector = selector;
     Consumer<ReservationRecord> evictor =
         planner.createEvictor(pending.getMemoryBudget(), selector);
+    hold.evictVictim =
+        id -> {
+          EncodedRecord victim = viewVictim(selector, id);
+          if (victim != null) {
+            evictor.accept(victim.decode());
+            log.addKey(ReservationKeys.hashId(id));
+            log.endDecision(DecisionCause.PREEMPTION, pending);
+          }
+        };
     for (int slot : selector.listVictimSlots()) {
       String id = Objects.requireNonNull(state.viewRecord(slot)).decodeId();
       addId(hold, id);
-      hold.evictions.add(() -> {
-        EncodedRecord victim = state.viewRecord(state.findSlot(id));
-        if (victim != null && selector.isStillVictim(victim)) {
-          evictor.accept(victim.decode());
-          log.addKey(ReservationKeys.hashId(id));
-          log.endDecision(DecisionCause.PREEMPTION, pending);
-        }
-      });
+      hold.evictions.add(id);
+    }
+  }
+
+  private @Nullable EncodedRecord viewVictim(VictimSelector selector, String id) {
+    EncodedRecord victim = state.viewRecord(state.findSlot(id));
+    return victim != null && selector.isStillVictim(victim) ? victim : null;
+  }
+
+  /** Decides again about the victims whose detours a table has refused. No decision may be open. */
+  void onLimitLearned() {
+    for (Hold hold : holds) {
+      VictimSelector selector = hold.selector;
+      if (selector != null && !hold.isCancelled) {
+        hold.evictions.clear();
+        hold.ids.stream()
+            .skip(1)
+            .filter(id -> viewVictim(selector, id) != null)
+            .forEach(hold.evictions::add);
+        runEvictions(hold);
+      }
     }
   }
 
   private void runEvictions(Hold hold) {
     while (victimAllowance > 0 && !hold.evictions.isEmpty()) {
       victimAllowance--;
-      hold.evictions.removeFirst().run();
+      hold.evictVictim.accept(hold.evictions.removeFirst());
     }
   }
 

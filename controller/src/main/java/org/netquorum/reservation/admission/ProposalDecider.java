@@ -161,6 +161,7 @@ final class ProposalDecider {
     if (state.getBookings().getTables().isChangedBy(limit)) {
       log.getWriter().addLearnedLimit(limit);
       log.endDecision(DecisionCause.SWITCH_REPORT, pending);
+      preemptor.onLimitLearned();
     }
   }
 
