@@ -41,6 +41,8 @@ public record MovePlan(
   private static final long MAX_COMPARISON_COUNT = 2_000_000;
 
   /**
+   * Plans the move of the misplaced rules among {@code listedRules}.
+   *
    * @param groups may be empty if no rule uses a group
    * @param addsLabelFilters whether the owner writes the label filters that the listing lacks
    */
