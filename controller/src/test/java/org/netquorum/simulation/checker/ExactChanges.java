@@ -55,7 +55,8 @@ public final class ExactChanges {
       case ResizeRequest request -> checkEdit(request);
       case RemoveLinkRequest request -> {
         checkInventoryChange(request.getForce());
-        checkRemovalVictims();
+        checkRemovalVictims(
+            deployment.getDataPlane().getDirection(request.getSwitch(), request.getPort()));
       }
       case Topology request -> checkInventoryChange(request.getForce());
       default -> {}
@@ -202,27 +203,35 @@ public final class ExactChanges {
    * Among equal priorities, restoration may choose other winners than the reply has predicted, and
    * those may have other victims.
    */
-  private void checkRemovalVictims() {
+  private void checkRemovalVictims(int removedDirection) {
     if (!(call.getResponse() instanceof LoadTopologyResponse response)) {
       return;
     }
     deployment.getEvents().runFor(RESTORATION_MILLIS);
     after = new NetworkSnapshot(deployment, operator);
-    List<Integer> listedPriorities =
-        Stream.concat(response.getMovedIdsList().stream(), response.getDownIdsList().stream())
+    List<Integer> winnerPriorities =
+        Stream.concat(
+                response.getMovedIdsList().stream()
+                    .filter(id -> !hasFreeDetour(id, removedDirection)),
+                response.getDownIdsList().stream())
             .map(id -> before.findReservation(id).getPriority())
             .toList();
     for (Reservation victim : listInterrupted()) {
       boolean hasCompetingWinners =
-          listedPriorities.stream()
+          winnerPriorities.stream()
               .anyMatch(priority ->
                   priority < victim.getPriority()
-                      && Collections.frequency(listedPriorities, priority) > 1);
+                      && Collections.frequency(winnerPriorities, priority) > 1);
       check(
           hasCompetingWinners
               || response.getDownIdsList().stream()
                   .anyMatch(id -> before.findReservation(id).getPriority() == victim.getPriority()),
           victim.getId() + " is down, but no reservation of its priority is listed");
     }
+  }
+
+  private boolean hasFreeDetour(String id, int removedDirection) {
+    return before.listPaths(before.findReservation(id), NO_VICTIMS).stream()
+        .anyMatch(path -> !path.contains(removedDirection) && !path.contains(removedDirection ^ 1));
   }
 }
