@@ -24,17 +24,18 @@ Both read only the public API and the true link states. They list all simple pat
 
 ## What it finds in 0.4.0
 
-The same five files, compiled against the unchanged classes of 77f92c15, failed 43 of the seeds 1 to 85. That version of the workload put only one link at a time into a risk group.
+The same five files, compiled against the unchanged classes of 77f92c15, failed 73 of the seeds 1 to 170.
 The bugs are attributed by their symptoms; the single runs were not traced.
 
 | Symptom | Seeds | Bug |
 |---|---|---|
-| A standby path is missing, and a preemption would give one | 22 | OUTAGE-675 |
-| A path stays on a link that drops its packets | 10 | OUTAGE-674 |
-| An unforced removal moves a path into a drain | 4 | WRONG-680 |
-| A path stays on a drain | 2 | WRONG-680 |
-| A removal takes an unlisted reservation down | 3 | WRONG-673 |
-| A path does not return after an undrain | 2 | WRONG-681 |
+| A standby path is missing, and a preemption would give one | 26 | OUTAGE-675 |
+| A path stays on a link that drops its packets | 21 | OUTAGE-674 |
+| An unforced removal moves a path into a drain | 11 | WRONG-680 |
+| A path stays on a drain | 5 | WRONG-680 |
+| A removal takes an unlisted reservation down | 2 | WRONG-673 |
+| A path does not return after an undrain | 6 | WRONG-681 |
+| A standby path stays on an excluded link | 2 | Probably WRONG-682 |
 
 Single fixes were also reverted in today's code, with `MutantLoader`:
 
@@ -54,6 +55,7 @@ A mutant that searches with all lower priorities at once also survived 40 seeds:
 - A dropping link can go unnoticed for a minute, so the timeouts start once the view shows it. Until both ends have noticed, `STALE_VIEW` may replace a refusal.
 - Paths return only after a repair or undrain. One that was created beside a full link stays on its detour after a release, so only older paths must return.
 - A write that shrinks its reservation or lowers its priority lets waiting reservations preempt before its reply. Those victims are not its own.
+- If a forced removal leaves two reservations of one priority without a free detour, either may win, and the victims differ. One seed in about 650 showed that.
 
 ## What it leaves out
 

@@ -19,4 +19,6 @@ A record that a drain has left unprotected also waits for the drains that follow
 
 **Tests.** In `PreemptionPlanningTest`: `standbyPathThatAFailureHasTakenPreemptsBesideAFreeDrainedRoute`, `drainOfEitherPathPreemptsNothingAlsoAfterASnapshot`.
 
+The tester's script passes on real processes.
+
 **Cost.** One bit per record. While drains exist, a record that loses its standby path is decoded once, and a failed search whose best pair crosses a drain is followed by one more.
