@@ -430,7 +430,8 @@ A verdict comes from reading, unless its row names a run.
 | `CompatibilityContract`, restored drains | WRONG-870 justifies a change, but the new check was vacuous: it required at least the recorded count, which is 0, and dropped `blocked`. The ids and the count are exact now, and `blocked` is compared. Run: it passes on the data of 0.4.0, the only release with drains |
 | `PreemptionPlanningTest`, OUTAGE-890 | Its drain moved after the failure. Both orders run now. Run: they pass |
 | `HistoryBreakTest`, the moved path | Justified by SECURITY-873, whose fix undid that of OUTAGE-751. The case is an expected failure again |
-| `ExactChanges` (new) | **A wider excuse:** if two listed reservations share a priority, a removal may take any lower one down unlisted. Not narrowed |
+| `ExactChanges` (new) | **A wider excuse:** if two listed reservations without a free detour share a priority, a removal may take any lower one down unlisted |
+| `MassPreemptionTest`, `StuckVictimTest` | Stricter: the restoration must come within 1 s instead of 6 s, and 3 s instead of 40 s |
 | `docs/guarantees.md` | No promise was weakened. The exceptions to make before break, and the return to old directories, were in the manual of 0.4.0. The limit at version 4 restricts a new promise, and is WRONG-652 |
 
 The older weakenings:
