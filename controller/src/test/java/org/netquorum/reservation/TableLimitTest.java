@@ -22,6 +22,7 @@ import org.netquorum.api.Topology;
 import org.netquorum.inventory.Inventory;
 import org.netquorum.model.DownReason;
 import org.netquorum.model.LinkState;
+import org.netquorum.model.PathOverhead;
 import org.netquorum.model.ReservationRecord;
 import org.netquorum.model.TableKind;
 import org.netquorum.model.TrafficMatch;
@@ -258,6 +259,23 @@ class TableLimitTest {
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(100);
     learnLimit(getInventory().findSwitch(fullId), kind, getBookedCount(fullId, kind) - 1);
+    cluster.advanceMillis(4000);
+    long revision = cluster.getState().findRecord("r0").revision();
+    cluster.advanceMillis(15_000);
+    assertEquals(revision, cluster.getState().findRecord("r0").revision());
+    cluster.confirmsIngress = true;
+    cluster.advanceMillis(1000);
+    assertEquals("c", getTransitSwitch("r0"));
+  }
+
+  /** OUTAGE-481: the shared egress rules need no entry, but the source confirms slowly. */
+  @Test
+  void evictedSegmentPathReturnsOnlyAfterItsEvictionIsConfirmed() {
+    cluster.linkStates.mtuBytes = PathOverhead.MAX_MTU_BYTES;
+    reserve("r0");
+    learnLimit(getInventory().findSwitch("d"), getBookedCount("d", TableKind.RULES) - 1);
+    cluster.confirmsIngress = false;
+    cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(4000);
     long revision = cluster.getState().findRecord("r0").revision();
     cluster.advanceMillis(15_000);
