@@ -30,6 +30,9 @@ final class ActionDecoder {
   /** The subtype of {@code controller}. The model ignores its controller id. */
   private static final int CONTROLLER_SUBTYPE = 20;
 
+  /** The subtype of {@code load}, and the bits 30 and 31 of {@code reg13}. */
+  private static final long LOAD_REGISTER_HEADER = 0x0007_0781_0001_1a04L;
+
   /** The subtype of {@code resubmit}, and the port IN_PORT. */
   private static final int RESUBMIT_HEADER = 0x000e_fff8;
 
@@ -200,6 +203,12 @@ final class ActionDecoder {
       long value = input.getLong(offset + 16);
       ErrorCode.BAD_SET_ARGUMENT.require(value >>> 13 == 0);
       return new Action.LoadVlan((int) value);
+    }
+    if (input.getLong(offset) == LOAD_NICIRA_HEADER
+        && input.getLong(offset + 8) == LOAD_REGISTER_HEADER) {
+      long value = input.getLong(offset + 16);
+      ErrorCode.BAD_SET_ARGUMENT.require(value >>> 2 == 0);
+      return new Action.SetField(Field.REGISTER_13, value << 30);
     }
     if (input.getLong(offset) == SHORT_NICIRA_HEADER
         && input.getUnsignedShort(offset + 8) == CONTROLLER_SUBTYPE) {

@@ -20,6 +20,8 @@ public enum Field {
   IP_PROTOCOL(10, 8, false),
   UDP_DESTINATION(16, 16, false),
   METADATA(2, 64, true),
+  /** Nicira's {@code reg13}, of which actions write only the upper two bits. */
+  REGISTER_13(13, 32, true, /* fieldClass= */ 1),
   /** Nicira's {@code pkt_mark}, which is 0 in every packet of the model. */
   PACKET_MARK(33, 32, true, /* fieldClass= */ 1);
 

@@ -32,6 +32,7 @@ public final class Packet {
   private int inPort = OpenFlow.PORT_LOCAL;
   private int hopCount;
   private long metadata;
+  private int register13;
   private long ethSource;
   private long ethDestination;
   private int payloadType = OpenFlow.ETHER_TYPE_IPV4;
@@ -109,6 +110,7 @@ public final class Packet {
     copy.inPort = inPort;
     copy.hopCount = hopCount;
     copy.metadata = metadata;
+    copy.register13 = register13;
     copy.ethSource = ethSource;
     copy.ethDestination = ethDestination;
     copy.payloadType = payloadType;
@@ -126,6 +128,7 @@ public final class Packet {
     return copy()
         .setField(Field.IN_PORT, port)
         .setField(Field.METADATA, 0)
+        .setField(Field.REGISTER_13, 0)
         .setHopCount(hopCount + 1);
   }
 
@@ -184,6 +187,7 @@ public final class Packet {
     target.inPort = inPort;
     target.hopCount = hopCount;
     target.metadata = metadata;
+    target.register13 = register13;
     return target;
   }
 
@@ -228,6 +232,7 @@ public final class Packet {
     return switch (field) {
       case IN_PORT -> Integer.toUnsignedLong(inPort);
       case METADATA -> metadata;
+      case REGISTER_13 -> Integer.toUnsignedLong(register13);
       case ETH_SOURCE -> ethSource;
       case ETH_DESTINATION -> ethDestination;
       case ETHER_TYPE -> labels.length == 0 ? payloadType : OpenFlow.ETHER_TYPE_MPLS;
@@ -248,6 +253,7 @@ public final class Packet {
     switch (field) {
       case IN_PORT -> inPort = (int) value;
       case METADATA -> metadata = value;
+      case REGISTER_13 -> register13 = (int) value;
       case ETH_SOURCE -> ethSource = value;
       case ETH_DESTINATION -> ethDestination = value;
       case ETHER_TYPE -> payloadType = (int) value;
