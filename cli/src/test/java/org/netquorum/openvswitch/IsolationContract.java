@@ -52,8 +52,8 @@ abstract class IsolationContract extends ServiceContract {
           () -> network.listFlows("s1"),
           rules ->
               rules.size() == 3
-                  && countMatching(rules, "metadata=0/0x8000") == 1
-                  && countMatching(rules, "metadata=0/0xc000") == 1);
+                  && countMatching(rules, "reg13=0/0x80000000") == 1
+                  && countMatching(rules, "reg13=0/0xc0000000") == 1);
       stopAndAssertDelivered("h2", stream);
     }
     // The reply follows a revalidation, which also covers the changes above.
@@ -92,7 +92,7 @@ abstract class IsolationContract extends ServiceContract {
             .formatted(H4_PORT));
     addForeignRule("s1", "table=100,in_port=12,ip,actions=push_mpls:0x8847,output:1");
     waitUntil(
-        () -> countMatching(network.listStaticRules("s1"), "priority=42001"), count -> count == 1);
+        () -> countMatching(network.listStaticRules("s1"), "priority=42001,mpls"), count -> count == 1);
     // The reply follows a revalidation.
     reservePath("later", 1, TO_H2);
     try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(label), 70)) {

@@ -320,8 +320,9 @@ class FullTableRecoveryTest {
   }
 
   /** A lost rule that traffic depends on is no refused one, however full the table is. */
-  @Test
-  void listingRepairsTheDeletedProbeRulesOfAnOverbookedDestination() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listingRepairsTheDeletedProbeRulesOfAnOverbookedDestination(boolean isSilent) {
     startCluster(/* isDeclared= */ false);
     shrinkTable("b", 1);
     IntStream.range(0, 6)
@@ -333,8 +334,18 @@ class FullTableRecoveryTest {
     List<FlowRule> staticRules = listStaticRules("b");
     tables.listAllRules().stream()
         .filter(rule -> rule.priority() == Pipeline.PROBE_PRIORITY + 1)
-        .forEach(rule -> tables.executeMessage(new DeleteRule(rule.getKey())));
+        .map(FlowRule::getKey)
+        .forEach(isSilent ? tables::loseRule : key -> tables.executeMessage(new DeleteRule(key)));
     deployment.getEvents().runFor(15_000);
+    if (isSilent) {
+      // The retries of refused rules take the entries before an audit finds the loss.
+      expectFailure(
+          "OUTAGE-80",
+          "lacks static rules",
+          () -> assertTrue(tables.listAllRules().containsAll(staticRules), "the switch lacks static rules"));
+      shrinkTable("b", 100);
+      deployment.getEvents().runFor(15_000);
+    }
     assertTrue(tables.listAllRules().containsAll(staticRules));
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.netquorum.model.Grant;
 import org.netquorum.model.ReservationRecord.Phase;
@@ -23,6 +24,7 @@ import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
 import org.netquorum.southbound.openflow.IsolationRules;
+import org.netquorum.southbound.openflow.MatchField;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.switchmodel.Field;
 import org.netquorum.switchmodel.Forwarding;
@@ -239,6 +241,52 @@ class HostIsolationTest {
     fixture.deactivate(slot, Phase.RELEASED);
     fixture.events.runFor(3000);
     assertEquals(0, countPortRules(neighbor));
+  }
+
+  /** LOSS-882: a foreign rule of table 0 skips the handoff rule, which clears the flags. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void foreignPipelineKeepsTheMetadataOfARestrictedPortOrLink(boolean isLink) {
+    restartAsOpenVSwitch();
+    source.restrictedPorts = OTHER_TENANT;
+    source.foreignRules.add(
+        HANDOFF_RULE
+            .withKey(new FlowKey(0, 1, FlowMatch.ANY))
+            .withInstructions(
+                List.of(new Instruction.WriteMetadata(5, 0xff), new Instruction.GotoTable(10))));
+    source.foreignRules.add(
+        HANDOFF_RULE.withKey(
+            new FlowKey(10, 1, FlowMatch.ANY.withField(MatchField.ofMetadata(5, -1)))));
+    reservePortless(/* isLabeled= */ false);
+    fixture.events.runFor(7000);
+    assertEquals("switch 0 port 20", traceIpv4Packet(0, isLink ? getLinkPort() : RESTRICTED_PORT));
+    assertEquals("switch 1 port 10", traceIpv4Packet(0, OPEN_PORT));
+  }
+
+  /** OUTAGE-881: a label filter outlives its foreign rule until the next listing. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 39990", "true, 41000", "true, 55000", "true, 65000", "false, 39990", "false, 41000", "false, 55000"
+  })
+  void staleLabelFilterKeepsTheLabelsOfReservationsAndTheirIsolation(boolean isOpenVSwitch, int priority) {
+    if (isOpenVSwitch) {
+      restartAsOpenVSwitch();
+    }
+    source.restrictedPorts = OTHER_TENANT;
+    int labeledSlot = reservePortless(/* isLabeled= */ true);
+    fixture.reserve(new TrafficMatch(OPEN_PORT, 0, 0, 0, ADDRESS, 32, 30), 1, 1, 0);
+    Instruction outputToLink = new Instruction.ApplyActions(new Action.Output(getLinkPort()));
+    for (int port : List.of(0, 1, 2, 3, OPEN_PORT, RESTRICTED_PORT)) {
+      source.foreignRules.add(
+          HANDOFF_RULE
+              .withKey(new FlowKey(0, priority, FlowMatch.ANY.withInPort(port)))
+              .withInstructions(List.of(outputToLink)));
+    }
+    fixture.events.runFor(7000);
+    source.foreignRules.clear();
+    assertEquals("switch 0 port 30", traceIpv4Packet(1, OPEN_PORT));
+    assertTrue(isForwarded(labeledSlot, OPEN_PORT));
+    assertFalse(isForwarded(labeledSlot, RESTRICTED_PORT));
   }
 
   /** The reservation is older than the endpoints of its tenant. */

@@ -13,13 +13,14 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.netquorum.model.ReservationRecord.Phase;
 import org.netquorum.model.TableKind;
 import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.southbound.openflow.Action;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.Instruction;
@@ -74,6 +75,11 @@ class UnknownLabelTest {
     target.restart();
     target.foreignRules.addAll(List.of(rules));
     fixture.connectAll();
+  }
+
+  private void restartAsOpenVSwitch() {
+    target.dialect = Dialect.OPEN_VSWITCH;
+    restartWithRules();
   }
 
   /** Regression test of SECURITY-23: the protection does not wait for a listing. */
@@ -262,8 +268,11 @@ class UnknownLabelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {DROP_PRIORITY, DROP_PRIORITY + 1, 42_000, 65_000})
-  void foreignRuleAboveTheDropRuleSendsNoLabelOntoALink(int priority) {
+  @CsvSource({"false, 39900", "false, 39901", "true, 39900", "true, 42000", "true, 60998"})
+  void foreignRuleAboveTheDropRuleSendsNoLabelOntoALink(boolean isOpenVSwitch, int priority) {
+    if (isOpenVSwitch) {
+      restartAsOpenVSwitch();
+    }
     int slot = fixture.reserve(null, 1, 0, 1);
     FlowRule rule = createForeignRule(0, priority, 0, FlowMatch.ANY.withInPort(ACCESS_PORT));
     target.foreignRules.add(rule);
@@ -277,6 +286,8 @@ class UnknownLabelTest {
     target.executedStaticCommands.clear();
     fixture.assignOwner(0, 2);
     assertPrioritiesAfterAudit(DROP_PRIORITY);
+    target.executedStaticCommands.removeIf(command ->
+        command instanceof AddRule add && PIPELINE.findSentinelIndex(add.rule().getKey()) >= 0);
     assertEquals(List.of(), target.executedStaticCommands);
 
     target.foreignRules.clear();
@@ -287,6 +298,7 @@ class UnknownLabelTest {
 
   @Test
   void foreignRuleAboveTheDropRuleKeepsTheLabelsThatItSendsToAHost() {
+    restartAsOpenVSwitch();
     target.foreignRules.addAll(
         List.of(
             createRule(0, 42_000, FlowMatch.ANY.withInPort(ACCESS_PORT), OUTPUT_TO_HOST),
@@ -333,10 +345,14 @@ class UnknownLabelTest {
         getConditions().get("s0 FOREIGN_RULE"));
   }
 
-  @Test
-  void foreignRuleOfTheHighestPriorityGetsUnknownLabels() {
+  @ParameterizedTest
+  @CsvSource({"false, 65535, 0", "false, 42000, 9", "true, 42000, 0", "true, 65000, 9"})
+  void foreignRuleWithoutAFilterGetsUnknownLabels(boolean isOpenVSwitch, int priority, int inPort) {
+    if (isOpenVSwitch) {
+      restartAsOpenVSwitch();
+    }
     assertPrioritiesAfterAudit(DROP_PRIORITY);
-    target.foreignRules.add(createForeignRule(0, 65_535, 0, FlowMatch.ANY));
+    target.foreignRules.add(createForeignRule(0, priority, 0, FlowMatch.ANY.withInPort(inPort)));
     assertPrioritiesAfterAudit(DROP_PRIORITY);
     assertTrue(getConditions().containsKey("s0 FOREIGN_RULE"));
     expectFailure(

@@ -20,7 +20,7 @@ enum RuleKind {
     if (rule.cookie == FOREIGN_COOKIE
         || rule.match.hasField(Field.MPLS_LABEL)
         || (etherType == OpenFlow.ETHER_TYPE_IPV4 && !rule.match.hasField(Field.UDP_DESTINATION))
-        || (etherType == 0 && hasPort && !rule.match.hasField(Field.METADATA))) {
+        || (etherType == 0 && hasPort && !rule.match.hasField(Field.REGISTER_13))) {
       return PATH;
     }
     if (rule.isDropRule() && rule.match.hasField(Field.METADATA)) {

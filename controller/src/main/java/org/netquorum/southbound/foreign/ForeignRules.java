@@ -164,13 +164,13 @@ public final class ForeignRules {
 
   /**
    * Returns the copy of {@code rule} in the handoff table, and the entry rules that it needs. They
-   * admit no packet that one of {@code labelFilters} takes from {@code rule}.
+   * admit no packet that a label filter of {@code filterKeys} takes from {@code rule}.
    */
-  List<FlowRule> createReplacements(FlowRule rule, Set<FlowRule> labelFilters) {
+  List<FlowRule> createReplacements(FlowRule rule, Set<FlowKey> filterKeys) {
     IntPredicate isFiltered =
         ethType ->
             rule.match().ethType() == 0
-                && labelFilters.contains(IsolationRules.createLabelFilter(rule.getKey(), ethType));
+                && filterKeys.contains(IsolationRules.createLabelFilter(rule.getKey(), ethType).getKey());
     List<FlowRule> replacements = new ArrayList<>();
     replacements.add(RuleRelocation.createCopy(pipeline, rule));
     if (forwardsMpls(rule) && !isFiltered.test(FlowMatch.ANY_MPLS.ethType())) {

@@ -14,8 +14,12 @@ import org.netquorum.southbound.openflow.TableReferences;
 
 /**
  * Selects the foreign rules that get a <em>label filter</em>: those that outrank the MPLS drop rule
- * or the host filters, name no Ethernet type, and output to a link. A filter drops exactly the
+ * or the host filters, name no Ethernet type, and output to a link. A filter takes exactly the
  * packets that its rule would take, of MPLS or of one of {@link IsolationRules#TAG_TYPES}.
+ *
+ * <p>A filter outlives its rule until the next listing, so it must never drop a packet of a
+ * reservation. An MPLS filter that outranks the reservations passes its packets on to them, which is
+ * possible only for an access port of Open vSwitch.
  */
 public final class LabelFilters {
   /** Admission books no entry for a filter. */
@@ -23,13 +27,33 @@ public final class LabelFilters {
 
   private LabelFilters() {}
 
+  /**
+   * @param isLinkPort must include each port on which the packets of a path can arrive
+   * @param isRestrictedPort selects the ports that a portless reservation may exclude
+   */
   public static List<FlowRule> createFilters(
-      Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort) {
+      Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort, IntPredicate isRestrictedPort) {
     return listFilteredRules(dialect, listedRules, isLinkPort).stream()
-        .flatMap(rule ->
-            listFilteredTypes(dialect, rule).stream()
-                .map(ethType -> IsolationRules.createLabelFilter(rule.getKey(), ethType)))
+        .map(rule -> createRuleFilters(dialect, rule, isLinkPort, isRestrictedPort))
+        .filter(filters -> !filters.isEmpty())
+        .limit(MAX_FILTERED_RULE_COUNT)
+        .flatMap(List::stream)
         .toList();
+  }
+
+  private static List<FlowRule> createRuleFilters(
+      Dialect dialect, FlowRule rule, IntPredicate isLinkPort, IntPredicate isRestrictedPort) {
+    int port = rule.match().inPort();
+    List<FlowRule> filters = new ArrayList<>();
+    for (int ethType : listFilteredTypes(dialect, rule)) {
+      if (ethType != FlowMatch.ANY_MPLS.ethType() || rule.priority() < Pipeline.LABEL_PRIORITY) {
+        filters.add(IsolationRules.createLabelFilter(rule.getKey(), ethType));
+      } else if (dialect == Dialect.OPEN_VSWITCH && port != 0 && !isLinkPort.test(port)) {
+        filters.add(
+            IsolationRules.createResubmittingLabelFilter(rule.getKey(), isRestrictedPort.test(port)));
+      }
+    }
+    return filters;
   }
 
   /** Returns the Ethernet types that {@code rule} takes from a drop rule for labels. */
@@ -56,7 +80,6 @@ public final class LabelFilters {
             Comparator.comparingInt(FlowRule::priority)
                 .reversed()
                 .thenComparingInt(rule -> rule.match().inPort()))
-        .limit(MAX_FILTERED_RULE_COUNT)
         .toList();
   }
 

@@ -10,7 +10,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.netquorum.southbound.openflow.FlowKey;
 import org.netquorum.southbound.openflow.FlowRule;
+import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
 import org.netquorum.southbound.openflow.RuleRelocation;
 import org.netquorum.southbound.openflow.SwitchMessage.Group;
@@ -58,12 +60,15 @@ public record MovePlan(
             .sorted(Comparator.comparingInt(FlowRule::priority))
             .toList();
     Set<FlowRule> listed = new HashSet<>(listedRules);
-    Set<FlowRule> labelFilters =
-        LabelFilters.createFilters(pipeline.dialect(), listedRules, isLinkPort).stream()
-            .filter(filter -> addsLabelFilters || listed.contains(filter))
+    Set<FlowKey> listedFilterKeys =
+        listedRules.stream().filter(IsolationRules::isLabelFilter).map(FlowRule::getKey).collect(Collectors.toSet());
+    Set<FlowKey> filterKeys =
+        LabelFilters.createFilters(pipeline.dialect(), listedRules, isLinkPort, _ -> false).stream()
+            .map(FlowRule::getKey)
+            .filter(key -> addsLabelFilters || listedFilterKeys.contains(key))
             .collect(Collectors.toSet());
     Set<FlowRule> replacements = new LinkedHashSet<>();
-    originals.forEach(rule -> replacements.addAll(foreign.createReplacements(rule, labelFilters)));
+    originals.forEach(rule -> replacements.addAll(foreign.createReplacements(rule, filterKeys)));
     // An interrupted move has deleted originals up to the lowest remaining priority, after copying
     // all. Their copies must not count against its repetition.
     boolean isCopied = listed.containsAll(replacements);

@@ -126,7 +126,7 @@ public record FlowMatch(
     if (!otherFields.isEmpty()) {
       return withoutOtherFields().isBindingLabel()
           ? otherFields.equals(List.of(MatchField.LAST_LABEL))
-              || otherFields.equals(List.of(IsolationRules.UNRESTRICTED, MatchField.LAST_LABEL))
+              || otherFields.equals(List.of(MatchField.LAST_LABEL, IsolationRules.UNRESTRICTED))
           : isIpv4()
               && inPort == 0
               && otherFields.size() == 1

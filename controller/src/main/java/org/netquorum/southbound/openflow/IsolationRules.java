@@ -2,6 +2,7 @@ package org.netquorum.southbound.openflow;
 
 import static org.netquorum.southbound.openflow.WireFormat.ETH_TYPE_IPV4;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,20 +20,23 @@ public final class IsolationRules {
   /** The default destination of the BFD packets of Open vSwitch. */
   private static final long BFD_ADDRESS = 0x0023_2000_0001L;
 
-  /** The bit of the metadata that marks a packet from a restricted port. */
-  public static final long PORT_FLAG = 1L << 47;
+  /**
+   * The bit of {@code reg13} that marks a packet from a restricted port. Foreign rules of table 0
+   * see the flags, so they are not in the metadata, which their pipelines match exactly.
+   */
+  public static final long PORT_FLAG = 1L << 31;
 
   /** The bit that marks an IPv4 packet from a link. */
-  public static final long LINK_FLAG = 1L << 46;
+  public static final long LINK_FLAG = 1L << 30;
 
   private static final long ALL_FLAGS = PORT_FLAG | LINK_FLAG;
 
-  static final MatchField UNRESTRICTED = MatchField.ofMetadata(0, PORT_FLAG);
-  private static final MatchField NOT_FROM_LINK = MatchField.ofMetadata(0, LINK_FLAG);
+  static final MatchField UNRESTRICTED = createExclusionField(PORT_FLAG);
+  private static final MatchField NOT_FROM_LINK = createExclusionField(LINK_FLAG);
 
   /** The fields with which the rule of a reservation excludes the packets that have a flag. */
   static final List<MatchField> EXCLUSION_FIELDS =
-      List.of(UNRESTRICTED, NOT_FROM_LINK, MatchField.ofMetadata(0, ALL_FLAGS));
+      List.of(UNRESTRICTED, NOT_FROM_LINK, createExclusionField(ALL_FLAGS));
 
   /**
    * Selects every packet of table 0. It gives a label filter a key that no other rule has, and
@@ -40,15 +44,14 @@ public final class IsolationRules {
    */
   private static final MatchField LABEL_FILTER_FIELD = MatchField.ofMetadata(0, 0x4e46);
 
-  /** The priorities of the rules that forward MPLS, and of the purge rule. */
+  /** The priorities below the Ethernet selectors of the rules that forward MPLS. */
   private static final List<Integer> MPLS_PRIORITIES =
       List.of(
           Pipeline.LABEL_PRIORITY,
           Pipeline.BINDING_PRIORITY,
           Pipeline.RESTRICTED_PORT_PRIORITY,
           Pipeline.SEGMENT_ENTRY_PRIORITY,
-          Pipeline.SEGMENT_ENTRY_PRIORITY + 1,
-          Pipeline.GATE_PRIORITY);
+          Pipeline.SEGMENT_ENTRY_PRIORITY + 1);
 
   /** The fields that a label filter can copy, since every switch lists them as they are written. */
   private static final List<Integer> LINK_LAYER_HEADERS =
@@ -116,7 +119,7 @@ public final class IsolationRules {
   public static FlowRule createBypassRule(Pipeline pipeline, int port) {
     // Every packet has this field, which keeps the match from being that of a reservation.
     FlowMatch match =
-        FlowMatch.ANY.withEthType(ETH_TYPE_IPV4).withField(UNRESTRICTED).withInPort(port);
+        FlowMatch.ANY.withEthType(ETH_TYPE_IPV4).withField(MatchField.ofMetadata(0, 1L << 47)).withInPort(port);
     return Pipeline.createOwnRule(
         new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY, match),
         0,
@@ -129,10 +132,14 @@ public final class IsolationRules {
     return new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY + 1 + rank, match);
   }
 
+  private static MatchField createExclusionField(long flags) {
+    return MatchField.of(WireFormat.NXM_REGISTER_13, 0, flags);
+  }
+
   private static List<Instruction> createResubmission(long flags) {
     return List.of(
         new Instruction.ApplyActions(
-            new Action.SetField(MatchField.ofMetadata(flags, -1)),
+            NiciraActions.createLoadFlags(flags),
             NiciraActions.createResubmit(0)));
   }
 
@@ -140,9 +147,13 @@ public final class IsolationRules {
     return rule.table() == 0 && rule.priority() == Pipeline.RESTRICTED_PORT_PRIORITY;
   }
 
-  /** Returns whether {@link #createLabelFilter} takes no packet from netquorum's rules. */
+  /**
+   * Returns whether a label filter can copy the match of {@code foreignKey}, ranks below the
+   * Ethernet selectors, and shares no priority with a rule of netquorum that forwards MPLS.
+   */
   public static boolean canFilterLabels(FlowKey foreignKey) {
     return foreignKey.match().ethType() == 0
+        && foreignKey.priority() + 1 < Pipeline.ETHERNET_BASE_PRIORITY
         && !MPLS_PRIORITIES.contains(foreignKey.priority())
         && !MPLS_PRIORITIES.contains(foreignKey.priority() + 1)
         && foreignKey.match().otherFields().stream()
@@ -153,6 +164,23 @@ public final class IsolationRules {
   public static FlowRule createLabelFilter(FlowKey foreignKey, int ethType) {
     FlowMatch match = foreignKey.match().withEthType(ethType).withField(LABEL_FILTER_FIELD);
     return Pipeline.createOwnRule(new FlowKey(0, foreignKey.priority() + 1, match), 0, List.of());
+  }
+
+  /**
+   * Creates the MPLS filter of Open vSwitch for a {@code foreignKey} that names an access port. It
+   * searches table 0 again without the port, so a packet misses the filter and its foreign rule, and
+   * reaches the rule of its binding label or the MPLS drop rule. It misses the port rule too, so the
+   * filter sets that rule's flag.
+   */
+  public static FlowRule createResubmittingLabelFilter(FlowKey foreignKey, boolean isRestrictedPort) {
+    List<Action> actions = new ArrayList<>();
+    if (isRestrictedPort) {
+      actions.add(NiciraActions.createLoadFlags(PORT_FLAG));
+    }
+    actions.add(NiciraActions.CLEAR_IN_PORT);
+    actions.add(NiciraActions.createResubmit(0));
+    return createLabelFilter(foreignKey, WireFormat.ETH_TYPE_MPLS)
+        .withInstructions(List.of(new Instruction.ApplyActions(actions)));
   }
 
   public static boolean isLabelFilter(FlowRule rule) {
@@ -173,7 +201,7 @@ public final class IsolationRules {
         .createHandoffRule()
         .withInstructions(
             List.of(
-                new Instruction.WriteMetadata(0, ALL_FLAGS),
+                new Instruction.ApplyActions(NiciraActions.createLoadFlags(0)),
                 new Instruction.GotoTable(pipeline.handoffTable())));
   }
 
@@ -183,13 +211,13 @@ public final class IsolationRules {
     return flags == 0
         ? key
         : new FlowKey(
-            key.table(), key.priority(), key.match().withField(MatchField.ofMetadata(0, flags)));
+            key.table(), key.priority(), key.match().withField(createExclusionField(flags)));
   }
 
   /** Returns the flags of {@link #getRestrictedKey} in the {@code key} of a reservation's rule. */
   public static long getExcludedFlags(FlowKey key) {
     for (MatchField field : key.match().otherFields()) {
-      if (field.getExactHeader() == WireFormat.OXM_METADATA) {
+      if (field.getExactHeader() == WireFormat.NXM_REGISTER_13) {
         return field.getMask();
       }
     }

@@ -81,6 +81,12 @@ final class NiciraActions {
             + HexFormat.of().toHexDigits((long) (WireFormat.VLAN_PRESENT | vlan)));
   }
 
+  /** Creates {@code load:N->reg13[30..31]} for the bits 30 and 31 of {@code flags}. */
+  static Action createLoadFlags(long flags) {
+    return parseAction(
+        "ffff0018000023200007078100011a04" + HexFormat.of().toHexDigits(flags >>> 30));
+  }
+
   /** Creates {@code controller(max_len=N,id=N)}, whose packet-ins have the reason ACTION. */
   static Action createControllerOutput(int controllerId, int maxLengthBytes) {
     return parseAction(

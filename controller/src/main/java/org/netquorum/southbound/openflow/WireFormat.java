@@ -51,6 +51,7 @@ final class WireFormat {
   // OXM headers: class 0x8000, field, mask bit and payload length.
   static final int OXM_IN_PORT = 0x80000004;
   static final int OXM_METADATA = 0x80000408;
+  static final int NXM_REGISTER_13 = 0x00011a04;
   static final int OXM_ETH_DST = 0x80000606;
   static final int OXM_ETH_SRC = 0x80000806;
   static final int OXM_ETH_TYPE = 0x80000a02;

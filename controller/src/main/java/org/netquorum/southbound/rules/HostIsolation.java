@@ -22,6 +22,7 @@ import org.netquorum.southbound.openflow.FlowRule;
 import org.netquorum.southbound.openflow.IngressRules;
 import org.netquorum.southbound.openflow.IsolationRules;
 import org.netquorum.southbound.openflow.Pipeline;
+import org.netquorum.southbound.openflow.TransitRules;
 
 /**
  * Selects the {@link IsolationRules} of one listed switch, and the forms of its ingress rules that
@@ -198,10 +199,15 @@ final class HostIsolation {
       // A bypass rule would also take the packets of a foreign rule in table 0.
       addBypassRules(added, ingresses);
     }
-    added.addAll(LabelFilters.createFilters(pipeline.dialect(), listedRules, this::isLinkPort));
+    added.addAll(LabelFilters.createFilters(pipeline.dialect(), listedRules, port -> isLinkPort(port) || hasSegmentEntry(rules, port), ports.tenantsByPort()::containsKey));
     added.stream()
         .filter(rule -> permitsRule(exceedsLimit && table.isKnownRule(rule.getKey())))
         .forEach(rules::add);
+  }
+
+  /** A removed link keeps that rule while paths use it. */
+  private static boolean hasSegmentEntry(List<FlowRule> rules, int port) {
+    return rules.stream().map(FlowRule::getKey).anyMatch(TransitRules.getSegmentEntryKey(port)::equals);
   }
 
   private void addBypassRules(List<FlowRule> rules, Collection<IngressEntry> ingresses) {
