@@ -20,6 +20,7 @@ import org.netquorum.reservation.state.InventoryChanges;
 import org.netquorum.reservation.wire.InventoryChange;
 import org.netquorum.southbound.openflow.Action;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
+import org.netquorum.southbound.openflow.ControllerMessage.DeleteRule;
 import org.netquorum.southbound.openflow.Dialect;
 import org.netquorum.southbound.openflow.FlowMatch;
 import org.netquorum.southbound.openflow.FlowRule;
@@ -287,7 +288,8 @@ class UnknownLabelTest {
     fixture.assignOwner(0, 2);
     assertPrioritiesAfterAudit(DROP_PRIORITY);
     target.executedStaticCommands.removeIf(command ->
-        command instanceof AddRule add && PIPELINE.findSentinelIndex(add.rule().getKey()) >= 0);
+        (command instanceof AddRule add && PIPELINE.findSentinelIndex(add.rule().getKey()) >= 0)
+ || (command instanceof DeleteRule deletion && PIPELINE.findSentinelIndex(deletion.key()) >= 0));
     assertEquals(List.of(), target.executedStaticCommands);
 
     target.foreignRules.clear();
