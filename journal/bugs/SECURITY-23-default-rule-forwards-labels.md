@@ -30,6 +30,7 @@ and `status` names a rule that can output them to a link. `NORMAL`, a flood, a r
 
 - OpenFlow 1.3 does not announce a new foreign rule, so it is neither filtered nor reported until the next listing, about 5 s later.
 - A rule gets no filter at 65535, which nothing outranks, or where the filter would compete with another rule: at or just below 40000, 40001, 45000, 50000, 50001 and 65535, or just below another foreign rule.
-  Nor does one that matches metadata or registers, or reaches a link only through a further table or a group. `status` reports each as misplaced. Expected failure: `UnknownLabelTest.foreignRuleOfTheHighestPriorityGetsUnknownLabels`.
+  Nor does one that matches metadata or registers, or reaches a link only through a further table or a group. `status` reports each as misplaced. Expected failure: `UnknownLabelTest.foreignRuleWithoutAFilterGetsUnknownLabels`.
+- From 40000, only a rule up to 60998 that names an access port of Open vSwitch gets an MPLS filter, since any other filter could drop reserved packets ([OUTAGE-881](OUTAGE-881-stale-label-filter.md)).
 - A rule that names MPLS or pushes a label is only reported. The report misses a push inside a group, and an output that an earlier table wrote to the action set.
 - A full table refuses the drop rule, which then competes for free entries like the rule of a confirmed path.

@@ -4,7 +4,7 @@
 
 **Cause.** The rule of a reservation without `in_port` matches every port, and tenant endpoints bound only the API. That holds for IPv4 matches too.
 
-**Fix (cluster version 5).** A port that a tenant lists without its whole switch is *restricted*. While the switch has a portless reservation of a tenant that does not list all such ports, each has a static rule, which sets bit 47 of the metadata and searches table 0 again.
+**Fix (cluster version 5).** A port that a tenant lists without its whole switch is *restricted*. While the switch has a portless reservation of a tenant that does not list all such ports, each has a static rule, which sets bit 31 of `reg13` ([LOSS-882](LOSS-882-flags-change-foreign-metadata.md)) and searches table 0 again.
 The portless rule then also matches that bit as 0, so the packet reaches the rules that name its port, or the handoff rule, which clears the bit. An installed rule gets its new key by an addition and a deletion, without a gap, and a new one waits for the port rules.
 The port rules are booked while the switch has any portless reservation.
 
@@ -28,7 +28,7 @@ The port rules are booked while the switch has any portless reservation.
 
 An independent model tester of the data plane put `NORMAL` in the handoff table of a tenant's switch. 50 of 50 packets then crossed another tenant's portless reservation at the neighbor, whose rule matched link ports too.
 
-**Fix (cluster version 5).** Once any tenant lists an endpoint, the links of a switch with a portless IPv4 reservation are restricted too. A rule per link sets bit 46 for its IPv4 packets, and the portless rules match that bit as 0.
+**Fix (cluster version 5).** Once any tenant lists an endpoint, the links of a switch with a portless IPv4 reservation are restricted too. A rule per link sets bit 30 for its IPv4 packets, and the portless rules match that bit as 0.
 Such packets reach the handoff table, or a reservation that names the link's port. Binding labels need no link rules, since the neighbor drops its hosts' labels ([SECURITY-23](SECURITY-23-default-rule-forwards-labels.md)).
 
 | Option | Why not |
