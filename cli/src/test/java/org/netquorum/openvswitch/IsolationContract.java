@@ -92,13 +92,19 @@ abstract class IsolationContract extends ServiceContract {
             .formatted(H4_PORT));
     addForeignRule("s1", "table=100,in_port=12,ip,actions=push_mpls:0x8847,output:1");
     waitUntil(
-        () -> countMatching(network.listStaticRules("s1"), "priority=42001,mpls"), count -> count == 1);
+        () -> countMatching(network.listStaticRules("s1"), "priority=42001,mpls"),
+        count -> count == 1);
     // The reply follows a revalidation.
     reservePath("later", 1, TO_H2);
     try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(label), 70)) {
       waitUntil(() -> countPackets("s1", "table=0,priority=42001"), count -> count >= 10);
     }
     assertEquals(0, countPackets("s2", "table=0,priority=40001"));
+    // OUTAGE-881: the filter passes the binding labels of its own switch.
+    int localLabel = client.reserve(createRequest("local", 1).build()).getBindingLabel();
+    try (FrameStream _ = testbed.startStream("h4", createLabeledFrame(localLabel), 70)) {
+      waitUntil(() -> countPackets("s1", "table=0,priority=40001"), count -> count >= 10);
+    }
     waitUntil(
         () -> client.getStatus().getProblemsList().toString(),
         problems -> problems.contains("can send labels onto a link: table 100"));

@@ -342,7 +342,9 @@ class FullTableRecoveryTest {
       expectFailure(
           "OUTAGE-80",
           "lacks static rules",
-          () -> assertTrue(tables.listAllRules().containsAll(staticRules), "the switch lacks static rules"));
+          () ->
+              assertTrue(
+                  tables.listAllRules().containsAll(staticRules), "the switch lacks static rules"));
       shrinkTable("b", 100);
       deployment.getEvents().runFor(15_000);
     }

@@ -266,9 +266,16 @@ class HostIsolationTest {
   /** OUTAGE-881: a label filter outlives its foreign rule until the next listing. */
   @ParameterizedTest
   @CsvSource({
-    "true, 39990", "true, 41000", "true, 55000", "true, 65000", "false, 39990", "false, 41000", "false, 55000"
+    "true, 39990",
+    "true, 41000",
+    "true, 55000",
+    "true, 65000",
+    "false, 39990",
+    "false, 41000",
+    "false, 55000"
   })
-  void staleLabelFilterKeepsTheLabelsOfReservationsAndTheirIsolation(boolean isOpenVSwitch, int priority) {
+  void staleLabelFilterKeepsTheLabelsOfReservationsAndTheirIsolation(
+      boolean isOpenVSwitch, int priority) {
     if (isOpenVSwitch) {
       restartAsOpenVSwitch();
     }

@@ -289,7 +289,8 @@ class UnknownLabelTest {
     assertPrioritiesAfterAudit(DROP_PRIORITY);
     target.executedStaticCommands.removeIf(command ->
         (command instanceof AddRule add && PIPELINE.findSentinelIndex(add.rule().getKey()) >= 0)
- || (command instanceof DeleteRule deletion && PIPELINE.findSentinelIndex(deletion.key()) >= 0));
+            || (command instanceof DeleteRule deletion
+                && PIPELINE.findSentinelIndex(deletion.key()) >= 0));
     assertEquals(List.of(), target.executedStaticCommands);
 
     target.foreignRules.clear();

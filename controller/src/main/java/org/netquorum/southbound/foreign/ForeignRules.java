@@ -170,7 +170,8 @@ public final class ForeignRules {
     IntPredicate isFiltered =
         ethType ->
             rule.match().ethType() == 0
-                && filterKeys.contains(IsolationRules.createLabelFilter(rule.getKey(), ethType).getKey());
+                && filterKeys.contains(
+                    IsolationRules.createLabelFilter(rule.getKey(), ethType).getKey());
     List<FlowRule> replacements = new ArrayList<>();
     replacements.add(RuleRelocation.createCopy(pipeline, rule));
     if (forwardsMpls(rule) && !isFiltered.test(FlowMatch.ANY_MPLS.ethType())) {

@@ -18,8 +18,8 @@ import org.netquorum.southbound.openflow.TableReferences;
  * packets that its rule would take, of MPLS or of one of {@link IsolationRules#TAG_TYPES}.
  *
  * <p>A filter outlives its rule until the next listing, so it must never drop a packet of a
- * reservation. An MPLS filter that outranks the reservations passes its packets on to them, which is
- * possible only for an access port of Open vSwitch.
+ * reservation. An MPLS filter that outranks the reservations passes its packets on to them, which
+ * is possible only for an access port of Open vSwitch.
  */
 public final class LabelFilters {
   /** Admission books no entry for a filter. */
@@ -32,7 +32,10 @@ public final class LabelFilters {
    * @param isRestrictedPort selects the ports that a portless reservation may exclude
    */
   public static List<FlowRule> createFilters(
-      Dialect dialect, List<FlowRule> listedRules, IntPredicate isLinkPort, IntPredicate isRestrictedPort) {
+      Dialect dialect,
+      List<FlowRule> listedRules,
+      IntPredicate isLinkPort,
+      IntPredicate isRestrictedPort) {
     return listFilteredRules(dialect, listedRules, isLinkPort).stream()
         .map(rule -> createRuleFilters(dialect, rule, isLinkPort, isRestrictedPort))
         .filter(filters -> !filters.isEmpty())
@@ -50,7 +53,8 @@ public final class LabelFilters {
         filters.add(IsolationRules.createLabelFilter(rule.getKey(), ethType));
       } else if (dialect == Dialect.OPEN_VSWITCH && port != 0 && !isLinkPort.test(port)) {
         filters.add(
-            IsolationRules.createResubmittingLabelFilter(rule.getKey(), isRestrictedPort.test(port)));
+            IsolationRules.createResubmittingLabelFilter(
+                rule.getKey(), isRestrictedPort.test(port)));
       }
     }
     return filters;

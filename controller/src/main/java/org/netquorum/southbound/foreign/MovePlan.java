@@ -61,7 +61,10 @@ public record MovePlan(
             .toList();
     Set<FlowRule> listed = new HashSet<>(listedRules);
     Set<FlowKey> listedFilterKeys =
-        listedRules.stream().filter(IsolationRules::isLabelFilter).map(FlowRule::getKey).collect(Collectors.toSet());
+        listedRules.stream()
+            .filter(IsolationRules::isLabelFilter)
+            .map(FlowRule::getKey)
+            .collect(Collectors.toSet());
     Set<FlowKey> filterKeys =
         LabelFilters.createFilters(pipeline.dialect(), listedRules, isLinkPort, _ -> false).stream()
             .map(FlowRule::getKey)

@@ -119,7 +119,10 @@ public final class IsolationRules {
   public static FlowRule createBypassRule(Pipeline pipeline, int port) {
     // Every packet has this field, which keeps the match from being that of a reservation.
     FlowMatch match =
-        FlowMatch.ANY.withEthType(ETH_TYPE_IPV4).withField(MatchField.ofMetadata(0, 1L << 47)).withInPort(port);
+        FlowMatch.ANY
+            .withEthType(ETH_TYPE_IPV4)
+            .withField(MatchField.ofMetadata(0, 1L << 47))
+            .withInPort(port);
     return Pipeline.createOwnRule(
         new FlowKey(0, Pipeline.RESTRICTED_PORT_PRIORITY, match),
         0,
@@ -139,8 +142,7 @@ public final class IsolationRules {
   private static List<Instruction> createResubmission(long flags) {
     return List.of(
         new Instruction.ApplyActions(
-            NiciraActions.createLoadFlags(flags),
-            NiciraActions.createResubmit(0)));
+            NiciraActions.createLoadFlags(flags), NiciraActions.createResubmit(0)));
   }
 
   public static boolean isPortRule(FlowRule rule) {
@@ -168,11 +170,12 @@ public final class IsolationRules {
 
   /**
    * Creates the MPLS filter of Open vSwitch for a {@code foreignKey} that names an access port. It
-   * searches table 0 again without the port, so a packet misses the filter and its foreign rule, and
-   * reaches the rule of its binding label or the MPLS drop rule. It misses the port rule too, so the
-   * filter sets that rule's flag.
+   * searches table 0 again without the port, so a packet misses the filter and its foreign rule,
+   * and reaches the rule of its binding label or the MPLS drop rule. It misses the port rule too,
+   * so the filter sets that rule's flag.
    */
-  public static FlowRule createResubmittingLabelFilter(FlowKey foreignKey, boolean isRestrictedPort) {
+  public static FlowRule createResubmittingLabelFilter(
+      FlowKey foreignKey, boolean isRestrictedPort) {
     List<Action> actions = new ArrayList<>();
     if (isRestrictedPort) {
       actions.add(NiciraActions.createLoadFlags(PORT_FLAG));

@@ -199,7 +199,12 @@ final class HostIsolation {
       // A bypass rule would also take the packets of a foreign rule in table 0.
       addBypassRules(added, ingresses);
     }
-    added.addAll(LabelFilters.createFilters(pipeline.dialect(), listedRules, port -> isLinkPort(port) || hasSegmentEntry(rules, port), ports.tenantsByPort()::containsKey));
+    added.addAll(
+        LabelFilters.createFilters(
+            pipeline.dialect(),
+            listedRules,
+            port -> isLinkPort(port) || hasSegmentEntry(rules, port),
+            ports.tenantsByPort()::containsKey));
     added.stream()
         .filter(rule -> permitsRule(exceedsLimit && table.isKnownRule(rule.getKey())))
         .forEach(rules::add);
@@ -207,7 +212,9 @@ final class HostIsolation {
 
   /** A removed link keeps that rule while paths use it. */
   private static boolean hasSegmentEntry(List<FlowRule> rules, int port) {
-    return rules.stream().map(FlowRule::getKey).anyMatch(TransitRules.getSegmentEntryKey(port)::equals);
+    return rules.stream()
+        .map(FlowRule::getKey)
+        .anyMatch(TransitRules.getSegmentEntryKey(port)::equals);
   }
 
   private void addBypassRules(List<FlowRule> rules, Collection<IngressEntry> ingresses) {
