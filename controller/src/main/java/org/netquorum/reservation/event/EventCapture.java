@@ -20,21 +20,27 @@ import org.netquorum.reservation.wire.StoredEvents;
 public final class EventCapture implements AutoCloseable {
   private final long lastNumber;
   private final int peakRecordCount;
+  private final ByteString preemptedSlots;
 
   /** Those without a tenant come first, in the order of their classes. */
   private final List<CapturedRing> rings;
 
   private volatile boolean isClosed;
 
-  EventCapture(long lastNumber, int peakRecordCount, List<CapturedRing> rings) {
+  EventCapture(
+      long lastNumber, int peakRecordCount, ByteString preemptedSlots, List<CapturedRing> rings) {
     this.lastNumber = lastNumber;
     this.peakRecordCount = peakRecordCount;
+    this.preemptedSlots = preemptedSlots;
     this.rings = rings;
   }
 
   public StoredEvents getHeader() {
     StoredEvents.Builder header =
-        StoredEvents.newBuilder().setLastNumber(lastNumber).setPeakRecordCount(peakRecordCount);
+        StoredEvents.newBuilder()
+            .setLastNumber(lastNumber)
+            .setPeakRecordCount(peakRecordCount)
+            .setPreemptedSlots(preemptedSlots);
     for (CapturedRing ring : rings) {
       ByteString tenant = ring.tenant();
       if (tenant == null) {
@@ -110,7 +116,7 @@ public final class EventCapture implements AutoCloseable {
     var cursors = new PriorityQueue<>(isNewestFirst ? oldestFirst.reversed() : oldestFirst);
     try {
       listRings(filter)
-          .map(ring -> new EventCursor(ring.pages(), filter, timeTest, isNewestFirst, firstNumber))
+          .map(ring -> new EventCursor(ring, filter, timeTest, isNewestFirst, firstNumber))
           .filter(EventCursor::findNextEvent)
           .forEach(cursors::add);
       while (!cursors.isEmpty() && visitor.test(cursors.element().event)) {
@@ -130,10 +136,12 @@ public final class EventCapture implements AutoCloseable {
   }
 
   private Stream<CapturedRing> listRings(EventFilter filter) {
-    List<EventClass> classes = EventClass.ALL.stream().filter(filter::mayAcceptClass).toList();
+    List<EventClass> sharedClasses = filter.listClasses(/* isTenantRing= */ false);
+    List<EventClass> tenantClasses = filter.listClasses(/* isTenantRing= */ true);
     return rings.stream()
-        .filter(
-            ring -> classes.contains(ring.eventClass()) && filter.mayAcceptTenant(ring.tenant()));
+        .filter(ring ->
+            (ring.tenant() == null ? sharedClasses : tenantClasses).contains(ring.eventClass())
+                && filter.mayAcceptTenant(ring.tenant()));
   }
 
   boolean isClosed() {

@@ -15,8 +15,10 @@ enum EventClass {
   LINK_FAILURE(1, 0, 1),
   /** Changes of reservations that no application's write caused. */
   RESTORATION(2, 160, 64),
-  /** Applications' writes, and their preemptions. */
-  REQUEST(2, 64, 32);
+  /** Applications' writes, and in cluster version 4 also preemptions. */
+  REQUEST(2, 64, 32),
+  /** From cluster version 5 on, the events that {@link PreemptedSlots} selects. */
+  PREEMPTION(1, 16, 8);
 
   static final List<EventClass> ALL = List.of(values());
 
@@ -33,6 +35,7 @@ enum EventClass {
     maxBytes = maxMebibytes << 20;
   }
 
+  /** Returns the class of an event that is not in {@link #PREEMPTION}. */
   static EventClass classifyEvent(EventKind kind, DecisionCause cause) {
     if (!kind.isOfReservation()) {
       return kind == EventKind.LINK_FAILED ? LINK_FAILURE : OPERATOR;
@@ -42,6 +45,14 @@ enum EventClass {
         : RESTORATION;
   }
 
+  /** Returns whether a ring of this class may hold an event of {@code kind} and {@code cause}. */
+  boolean mayHoldEvent(EventKind kind, DecisionCause cause, boolean isTenantRing) {
+    boolean isPreemption = cause == DecisionCause.PREEMPTION;
+    return this == PREEMPTION
+        ? kind.isOfReservation() && (isPreemption || PreemptedSlots.isRecovery(cause))
+        : this == classifyEvent(kind, cause) && !(isPreemption && isTenantRing);
+  }
+
   /** Returns whether the events are in {@link TenantRings}. */
   boolean hasTenantRings(int clusterVersion) {
     return bytesPerRecord > 0 && clusterVersion >= VersionRange.SECOND_VERSION;
@@ -49,6 +60,9 @@ enum EventClass {
 
   /** Returns the limit for events of any size. */
   long computeLimitBytes(int peakRecordCount, int clusterVersion) {
+    if (this == PREEMPTION) {
+      return hasTenantRings(clusterVersion) ? computeBaseLimitBytes(peakRecordCount) : 0;
+    }
     return Math.max(
         computeBaseLimitBytes(peakRecordCount),
         hasTenantRings(clusterVersion) ? MIN_RESERVATION_BYTES : 0);

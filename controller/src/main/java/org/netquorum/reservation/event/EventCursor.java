@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 
 /** Iterates over the captured events of one ring that pass a filter. */
 final class EventCursor {
-  final EventReader event = new EventReader();
+  final EventReader event;
 
   private final EventFilter filter;
   private final Predicate<EventReader> timeTest;
@@ -23,15 +23,17 @@ final class EventCursor {
 
   /** Skips the events that precede {@code firstNumber} in the order of the iteration. */
   EventCursor(
-      List<CapturedPage> allPages,
+      CapturedRing ring,
       EventFilter filter,
       Predicate<EventReader> timeTest,
       boolean isNewestFirst,
       long firstNumber) {
+    event = new EventReader(ring.tenant());
     this.filter = filter;
     this.timeTest = timeTest;
     this.isNewestFirst = isNewestFirst;
     this.firstNumber = firstNumber;
+    List<CapturedPage> allPages = ring.pages();
     int startedCount = (int) allPages.stream().filter(this::startsAtOrBeforeFirstNumber).count();
     pages =
         isNewestFirst

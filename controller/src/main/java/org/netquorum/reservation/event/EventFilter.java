@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -99,10 +100,17 @@ public final class EventFilter {
     return kinds.stream().anyMatch(EventKind::isOfToken);
   }
 
-  boolean mayAcceptClass(EventClass eventClass) {
+  /** Returns the classes whose tenant rings, or else whose shared ring, may hold a match. */
+  List<EventClass> listClasses(boolean isTenantRing) {
+    return EventClass.ALL.stream()
+        .filter(eventClass -> mayAcceptClass(eventClass, isTenantRing))
+        .toList();
+  }
+
+  private boolean mayAcceptClass(EventClass eventClass, boolean isTenantRing) {
     return kinds.stream()
         .anyMatch(kind ->
-            causes.stream().anyMatch(cause -> EventClass.classifyEvent(kind, cause) == eventClass));
+            causes.stream().anyMatch(cause -> eventClass.mayHoldEvent(kind, cause, isTenantRing)));
   }
 
   /** {@code tenant} is null for a ring that may hold the events of any tenant. */

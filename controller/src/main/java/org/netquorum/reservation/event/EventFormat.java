@@ -20,6 +20,9 @@ import java.nio.ByteOrder;
  * <p>A field with a size is little-endian, and any other number is a base-128 varint. The number,
  * time and revision of an event are differences from those of its page. The name and the tenant are
  * a length and UTF-8. The details are an {@code EventDetails} that fills the rest of the event.
+ *
+ * <p>In {@link TenantRings}, an event has no tenant, and the length of its name is doubled. Adding
+ * 1 to that means that the name omits its prefix, which is the ring's tenant and a colon.
  */
 final class EventFormat {
   static final VarHandle INT =
@@ -37,6 +40,9 @@ final class EventFormat {
   static final int DOWN_COUNT = 4;
   static final int LAST_TIME = 8;
   static final int COUNTS_BYTES = 16;
+
+  /** Follows the tenant in the stored id of a reservation. */
+  static final byte TENANT_SEPARATOR = ':';
 
   static final int NO_PATH = 0;
 

@@ -30,6 +30,7 @@ public final class EventHistory {
   private final EventWriter writer = new EventWriter();
   private final RevisionComparison comparison = new RevisionComparison();
   private final LinkFailures failures = new LinkFailures();
+  private final PreemptedSlots preemptedSlots = new PreemptedSlots();
 
   /** Weak, since the log may discard a captured snapshot without closing it. */
   private final Set<EventCapture> openCaptures = Collections.newSetFromMap(new WeakHashMap<>());
@@ -122,11 +123,11 @@ public final class EventHistory {
 
   private void writeRevision(EventKind kind, @Nullable EncodedRecord before, EncodedRecord after) {
     int version = clusterVersion.getAsInt();
-    EventClass eventClass = EventClass.classifyEvent(kind, writer.cause);
-    if (!eventClass.hasTenantRings(version)) {
+    if (version < VersionRange.SECOND_VERSION) {
       writer.writeRevision(prepareRing(kind), kind, before, after, comparison, version);
       return;
     }
+    EventClass eventClass = preemptedSlots.registerEvent(after.getSlot(), kind, writer.cause);
     TenantRings classRings = tenantRings[eventClass.ordinal()];
     EventRing ring = classRings.startEvent(after, writer);
     writer.writeRevision(ring, kind, before, after, comparison, version);
@@ -190,12 +191,18 @@ public final class EventHistory {
   public EventCapture captureEvents() {
     List<CapturedRing> capturedRings = new ArrayList<>();
     for (EventClass eventClass : EventClass.ALL) {
-      capturedRings.add(rings[eventClass.ordinal()].captureRing(eventClass, /* tenant= */ null));
+      CapturedRing ring = rings[eventClass.ordinal()].captureRing(eventClass, /* tenant= */ null);
+      // Release 0.4.0 cannot load a snapshot with this last class, whose ring has no pages.
+      if (eventClass != EventClass.PREEMPTION || ring.discardedUntilMillis() != 0) {
+        capturedRings.add(ring);
+      }
     }
     for (TenantRings classRings : tenantRings) {
       classRings.captureRings(capturedRings);
     }
-    EventCapture capture = new EventCapture(writer.lastNumber, peakRecordCount, capturedRings);
+    EventCapture capture =
+        new EventCapture(
+            writer.lastNumber, peakRecordCount, preemptedSlots.captureSlots(), capturedRings);
     openCaptures.removeIf(EventCapture::isClosed);
     openCaptures.add(capture);
     return capture;
@@ -205,6 +212,7 @@ public final class EventHistory {
   public void readPages(StoredEvents header, CodedInputStream input) throws IOException {
     writer.lastNumber = header.getLastNumber();
     peakRecordCount = header.getPeakRecordCount();
+    preemptedSlots.loadSlots(header.getPreemptedSlots());
     for (int ordinal = 0; ordinal < header.getPageCountsCount(); ordinal++) {
       rings[ordinal].setDiscardedUntilMillis(header.getDiscardedUntilMillis(ordinal));
       for (int count = header.getPageCounts(ordinal); count > 0; count--) {
@@ -225,7 +233,7 @@ public final class EventHistory {
   }
 
   private void loadFailures(EventRing.Page page) {
-    EventReader event = new EventReader();
+    EventReader event = new EventReader(/* ringTenant= */ null);
     for (int offset = EventFormat.PAGE_HEADER_BYTES; offset < page.length; ) {
       event.readHead(page.data, offset);
       event.readBody();

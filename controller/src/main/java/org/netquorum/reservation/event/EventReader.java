@@ -1,5 +1,6 @@
 package org.netquorum.reservation.event;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -7,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.DownReason;
 import org.netquorum.reservation.wire.EventDetails;
@@ -29,6 +31,11 @@ public final class EventReader {
   private static final int PATH_COUNT = PathRole.values().length;
   private static final int ABSENT = -1;
 
+  private final boolean isTenantRing;
+
+  /** The tenant of a tenant ring, and the separator. */
+  private final byte[] namePrefix;
+
   private byte[] data = ByteArrays.EMPTY_ARRAY;
   private int offset;
   private int endOffset;
@@ -37,6 +44,10 @@ public final class EventReader {
   private long number;
   private int nameOffset;
   private int nameLength;
+
+  /** Of the part of {@link #namePrefix} that precedes the stored name. */
+  private int prefixLength;
+
   private DecisionCause cause = DecisionCause.UNKNOWN;
 
   private long timeMillis;
@@ -56,6 +67,15 @@ public final class EventReader {
   private final int[] firstHops = new int[PATH_COUNT];
   private final int[] hopCounts = new int[PATH_COUNT];
 
+  /** {@code ringTenant} is null for a ring that may hold the events of any tenant. */
+  EventReader(@Nullable ByteString ringTenant) {
+    isTenantRing = ringTenant != null;
+    byte[] tenant = ringTenant == null ? ByteArrays.EMPTY_ARRAY : ringTenant.toByteArray();
+    tenantLength = tenant.length;
+    namePrefix = Arrays.copyOf(tenant, tenantLength + 1);
+    namePrefix[tenantLength] = EventFormat.TENANT_SEPARATOR;
+  }
+
   /** Reads the kind, number, name and cause of the event at {@code start} of {@code page}. */
   void readHead(byte[] page, int start) {
     data = page;
@@ -64,6 +84,10 @@ public final class EventReader {
     offset = start + Integer.BYTES;
     number = EventFormat.readLong(page, EventFormat.PAGE_NUMBER) + readVarint();
     nameLength = (int) readVarint();
+    if (isTenantRing) {
+      prefixLength = nameLength % 2 * namePrefix.length;
+      nameLength /= 2;
+    }
     nameOffset = offset;
     offset += nameLength;
     cause = CAUSES.get(page[offset++]);
@@ -86,9 +110,11 @@ public final class EventReader {
   }
 
   private void readReservation() {
-    tenantLength = (int) readVarint();
-    tenantOffset = offset;
-    offset += tenantLength;
+    if (!isTenantRing) {
+      tenantLength = (int) readVarint();
+      tenantOffset = offset;
+      offset += tenantLength;
+    }
     revision = EventFormat.readLong(data, EventFormat.PAGE_REVISION) + readVarint();
     source = (int) readVarint();
     oldBandwidthMbps = readVarint();
@@ -182,11 +208,18 @@ public final class EventReader {
   }
 
   boolean hasName(byte[] name) {
-    return Arrays.equals(data, nameOffset, nameOffset + nameLength, name, 0, name.length);
+    return name.length == prefixLength + nameLength
+        && Arrays.equals(data, nameOffset, nameOffset + nameLength, name, prefixLength, name.length)
+        && Arrays.equals(namePrefix, 0, prefixLength, name, 0, prefixLength);
   }
 
   boolean hasTenant(byte[] tenant) {
-    return Arrays.equals(data, tenantOffset, tenantOffset + tenantLength, tenant, 0, tenant.length);
+    return Arrays.equals(
+        getTenantArray(), tenantOffset, tenantOffset + tenantLength, tenant, 0, tenant.length);
+  }
+
+  private byte[] getTenantArray() {
+    return isTenantRing ? namePrefix : data;
   }
 
   /** Returns whether {@code test} holds for a directed link of any path. */
@@ -211,11 +244,12 @@ public final class EventReader {
 
   /** Returns the id of the reservation or the name of the token or tenant, if any. */
   public String decodeName() {
-    return new String(data, nameOffset, nameLength, StandardCharsets.UTF_8);
+    return new String(namePrefix, 0, prefixLength, StandardCharsets.UTF_8)
+        + new String(data, nameOffset, nameLength, StandardCharsets.UTF_8);
   }
 
   public String decodeTenant() {
-    return new String(data, tenantOffset, tenantLength, StandardCharsets.UTF_8);
+    return new String(getTenantArray(), tenantOffset, tenantLength, StandardCharsets.UTF_8);
   }
 
   public EventDetails decodeDetails() {

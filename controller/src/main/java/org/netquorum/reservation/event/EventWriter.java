@@ -7,11 +7,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.netquorum.model.DecisionCause;
 import org.netquorum.model.EncodedRecord;
+import org.netquorum.model.VersionRange;
 
 /** Appends events to rings in the {@link EventFormat}, with the context of the current change. */
 final class EventWriter {
   /** Bounds the fields of an event besides its names, links and details. */
   private static final int MAX_FIXED_BYTES = 128;
+
+  /** Bounds the varint of a name's length. */
+  private static final int MAX_LENGTH_BYTES = 5;
 
   DecisionCause cause = DecisionCause.UNKNOWN;
   int causeLink;
@@ -33,14 +37,19 @@ final class EventWriter {
     EventRing.Page page =
         ring.getLastPage(MAX_FIXED_BYTES + Integer.BYTES * fieldCount + details.length);
     byte[] data = page.data;
-    int offset = writeVarint(data, startEvent(page), after.getIdByteCount());
-    after.copyIdBytes(data, offset);
-    offset = writeContext(data, offset + after.getIdByteCount(), causeLink);
-    int tenantByteCount = after.getTenantByteCount();
-    offset = writeVarint(data, offset, tenantByteCount);
-    if (tenantByteCount > 0) {
-      after.copyTenantBytes(data, offset);
-      offset += tenantByteCount;
+    int offset = startEvent(page);
+    if (clusterVersion >= VersionRange.SECOND_VERSION) {
+      offset = writeContext(data, writeTenantRingName(data, offset, after), causeLink);
+    } else {
+      offset = writeVarint(data, offset, after.getIdByteCount());
+      after.copyIdBytes(data, offset);
+      offset = writeContext(data, offset + after.getIdByteCount(), causeLink);
+      int tenantByteCount = after.getTenantByteCount();
+      offset = writeVarint(data, offset, tenantByteCount);
+      if (tenantByteCount > 0) {
+        after.copyTenantBytes(data, offset);
+        offset += tenantByteCount;
+      }
     }
     offset =
         writeVarint(data, offset, revision - EventFormat.readLong(data, EventFormat.PAGE_REVISION));
@@ -53,6 +62,34 @@ final class EventWriter {
     offset = writePath(data, offset, before, paths.oldStandbyPath, /* isRepeated= */ false);
     offset = writePath(data, offset, after, paths.newStandbyPath, paths.isStandbyUnchanged);
     endEvent(page, kind, details.length == 0 ? offset : writeBytes(data, offset, details));
+  }
+
+  /** Compares the id with the tenant in the unused part of {@code data}, to allocate nothing. */
+  private static int writeTenantRingName(byte[] data, int start, EncodedRecord record) {
+    int idLength = record.getIdByteCount();
+    int tenantLength = record.getTenantByteCount();
+    int idOffset = start + MAX_LENGTH_BYTES;
+    int tenantOffset = idOffset + idLength;
+    record.copyIdBytes(data, idOffset);
+    int prefixLength = 0;
+    if (tenantLength > 0
+        && tenantLength < idLength
+        && data[idOffset + tenantLength] == EventFormat.TENANT_SEPARATOR) {
+      record.copyTenantBytes(data, tenantOffset);
+      if (Arrays.equals(
+          data,
+          idOffset,
+          idOffset + tenantLength,
+          data,
+          tenantOffset,
+          tenantOffset + tenantLength)) {
+        prefixLength = tenantLength + 1;
+      }
+    }
+    int nameLength = idLength - prefixLength;
+    int offset = writeVarint(data, start, 2L * nameLength + (prefixLength > 0 ? 1 : 0));
+    System.arraycopy(data, idOffset + prefixLength, data, offset, nameLength);
+    return offset + nameLength;
   }
 
   void writeOperatorEvent(EventRing ring, OperatorEvent event) {

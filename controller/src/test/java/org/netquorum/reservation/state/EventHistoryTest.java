@@ -67,8 +67,12 @@ class EventHistoryTest {
   }
 
   private void moveRecord(int slot, int[] links, int failedLink) {
+    moveRecord(slot, links, DecisionCause.LINK_DOWN, failedLink);
+  }
+
+  private void moveRecord(int slot, int[] links, DecisionCause cause, int failedLink) {
     fixture.writer.addMove(slot, 1, links, fixture.state.findFreeLabels(links), false);
-    long revision = applyDecision(DecisionCause.LINK_DOWN, failedLink);
+    long revision = applyDecision(cause, failedLink);
     fixture.writer.addConfirm(slot, LegRole.FORWARD_PRIMARY, revision);
     applyDecision(DecisionCause.SWITCH_REPORT, DecisionContext.NO_LINK);
   }
@@ -185,6 +189,85 @@ class EventHistoryTest {
     assertTrue(DecisionFixture.writeSnapshot(fixture.state).size() < 3 << 20);
     int count = listEvents(new EventFilter(), EventReader::getKind).size();
     assertTrue(count >= 25_000, "count " + count);
+  }
+
+  /** MINOR-942. */
+  @Test
+  void longestTenantNameCostsNoEvents() {
+    String tenant = "t".repeat(32);
+    String id = "u".repeat(60);
+    resizeRepeatedly(createTenantRecord(tenant, id), 60_000);
+    List<String> names =
+        listEvents(
+            new EventFilter().omitOtherTenants(tenant).requireReservation(tenant + ":" + id),
+            event -> event.decodeTenant() + " " + event.decodeName());
+    assertTrue(names.size() >= 25_000, "count " + names.size());
+    assertEquals(List.of(tenant + " " + tenant + ":" + id), names.stream().distinct().toList());
+    for (String otherId : List.of(id, "x".repeat(32) + ":" + id)) {
+      assertEquals(
+          List.of(),
+          listEvents(new EventFilter().requireReservation(otherId), EventReader::getKind));
+    }
+  }
+
+  private void preemptRecord(int slot) {
+    fixture.writer.addMarkDown(slot, DownReason.PREEMPTED);
+    applyDecision(DecisionCause.PREEMPTION, DecisionContext.NO_LINK);
+    fixture.writer.addConfirm(
+        slot, LegRole.FORWARD_PRIMARY, fixture.state.getRecord(slot).revision());
+    applyDecision(DecisionCause.SWITCH_REPORT, DecisionContext.NO_LINK);
+  }
+
+  /** LOSS-941. */
+  @Test
+  void preemptionsAndRecoveriesDisplaceNoWritesOrFailuresAlsoAfterASnapshot() throws IOException {
+    moveRecord(createTenantRecord("acme", "contract"), SECOND_PATH, 0);
+    int victim = createTenantRecord("acme", "victim");
+    for (int round = 0; round < 50_000; round++) {
+      preemptRecord(victim);
+      if (round == 49_000) {
+        otherReplicas.add(
+            DecisionFixture.readSnapshot(DecisionFixture.writeSnapshot(fixture.state)));
+      }
+      moveRecord(victim, SECOND_PATH, DecisionCause.RESTORATION_RETRY, DecisionContext.NO_LINK);
+      moveRecord(victim, FIRST_PATH, DecisionCause.REOPTIMIZATION, DecisionContext.NO_LINK);
+    }
+
+    assertEquals(
+        List.of(EventKind.RESERVED, EventKind.MOVED),
+        listEvents(new EventFilter().requireReservation("acme:contract"), EventReader::getKind));
+    for (DecisionCause cause : List.of(DecisionCause.REQUEST, DecisionCause.LINK_DOWN)) {
+      assertEquals(0, getDiscardedUntilMillis(new EventFilter().requireCause(cause)));
+    }
+    for (DecisionCause cause :
+        List.of(
+            DecisionCause.PREEMPTION,
+            DecisionCause.RESTORATION_RETRY,
+            DecisionCause.REOPTIMIZATION)) {
+      EventFilter filter = new EventFilter().omitOtherTenants("acme").requireCause(cause);
+      assertTrue(listEvents(filter, EventReader::getKind).size() > 3000);
+      assertTrue(getDiscardedUntilMillis(filter) > 0);
+    }
+    assertEquals(
+        DecisionFixture.writeSnapshot(fixture.state),
+        DecisionFixture.writeSnapshot(otherReplicas.getFirst().getState()));
+  }
+
+  @Test
+  void preemptionOfVersion4HasTheOldSnapshotFormatAndStaysListed() {
+    fixture.state.clusterVersion = VersionRange.FIRST_VERSION;
+    preemptRecord(createTenantRecord("acme", "victim"));
+    try (EventCapture capture = fixture.state.getEvents().captureEvents()) {
+      assertEquals(4, capture.getHeader().getPageCountsCount());
+      assertEquals(0, capture.getHeader().getTenantRingsCount());
+      assertEquals(ByteString.EMPTY, capture.getHeader().getPreemptedSlots());
+    }
+    fixture.writer.addRaiseVersion(VersionRange.SECOND_VERSION);
+    applyDecision(DecisionCause.MAINTENANCE, DecisionContext.NO_LINK);
+    assertEquals(
+        List.of("acme:victim"),
+        listEvents(
+            new EventFilter().requireCause(DecisionCause.PREEMPTION), EventReader::decodeName));
   }
 
   @Test
