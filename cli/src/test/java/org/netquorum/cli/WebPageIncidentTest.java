@@ -46,6 +46,8 @@ class WebPageIncidentTest extends BrowserFixture {
   /** Oldest first. */
   private final List<Event> events = new ArrayList<>();
 
+  private String eventTime = "2027-01-09T21:30:00.250Z";
+
   /** Returns the path from a to b across the link with that {@code port} at both ends. */
   private static List<Hop> createPath(int port) {
     return List.of(
@@ -62,12 +64,20 @@ class WebPageIncidentTest extends BrowserFixture {
         .build();
   }
 
+  private static Event.Link.Builder createEventLink(String target, int port) {
+    return Event.Link.newBuilder()
+        .setSource("a")
+        .setSourcePort(port)
+        .setTarget(target)
+        .setTargetPort(port);
+  }
+
   private static Event.Builder createEvent(String id, Kind kind, Cause cause) {
     return Event.newBuilder().setReservationId(id).setKind(kind).setCause(cause);
   }
 
   private void addEvent(Event.Builder event) {
-    events.add(event.setNumber(events.size() + 1).setTime("2027-01-09T21:30:00.250Z").build());
+    events.add(event.setNumber(events.size() + 1).setTime(eventTime).build());
   }
 
   private static EventPage createPage(Stream<Event> newestFirst, String token, int pageSize) {
@@ -90,6 +100,8 @@ class WebPageIncidentTest extends BrowserFixture {
               events.reversed().stream()
                   .filter(event -> list.getCauseValue() == 0 || event.getCause() == list.getCause())
                   .filter(event -> list.getKindValue() == 0 || event.getKind() == list.getKind())
+                  .filter(event ->
+                      list.getUntil().isEmpty() || event.getTime().compareTo(list.getUntil()) < 0)
                   .filter(
                       event -> !list.getOmitReservations() || event.getReservationId().isEmpty()),
               list.getPageToken(),
@@ -182,6 +194,30 @@ class WebPageIncidentTest extends BrowserFixture {
       assertTrue(
           getText("#impact-table")
               .matches(".*hit-LINK_SUSPECT.*hit-PREEMPTION.*hit-SWITCH_FAULT.*"));
+      assertNoScriptErrors();
+    }
+  }
+
+  /** WRONG-943. */
+  @Test
+  void failureListsNoVictimsOfALaterFailureOfAnotherLink() throws Exception {
+    addEvent(createEvent("", Kind.LINK_FAILED, Cause.LINK_DOWN).setLink(createEventLink("b", 1)));
+    for (String id : List.of("first", "later")) {
+      addEvent(
+          createEvent(id + "-hit", Kind.MOVED, Cause.LINK_DOWN)
+              .setLink(id.equals("first") ? createEventLink("b", 1) : createEventLink("leaf0", 10))
+              .addAllOldPath(createPath(1))
+              .addAllNewPath(createPath(2)));
+      addEvent(createEvent(id + "-preempted", Kind.DOWN, Cause.PREEMPTION));
+      eventTime = "2027-01-09T21:35:00.250Z";
+    }
+    try (ApiServer _ = openPage()) {
+      waitForText("events", "link failed");
+      clickButton("#event-table td button");
+      waitForText("impact-table", "first-hit");
+      waitForText("preemption-table", "first-preempted");
+      assertFalse(getText("#impact-table").contains("later-hit"));
+      assertFalse(getText("#preemption-table").contains("later-preempted"));
       assertNoScriptErrors();
     }
   }

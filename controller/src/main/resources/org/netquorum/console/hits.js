@@ -18,11 +18,13 @@ export function isLinkOfElement(link, { switchId, port }) {
 }
 
 // The API also selects the events that moved a path onto the element, or left it there.
+// One failure has only the events that name its link, which are those that it counts.
 function isHit(event, element) {
   const crossesElement = (...paths) => paths.flat().some((hop) =>
     hop.switch === element.switchId && [0, hop.in_port, hop.out_port].includes(element.port));
+  const isCause = Boolean(event.link && isLinkOfElement(event.link, element));
   return crossesElement(event.old_path, event.old_standby_path)
-    && (!crossesElement(event.new_path, event.new_standby_path) || Boolean(event.link && isLinkOfElement(event.link, element)));
+    && (isCause || (!element.failure && !crossesElement(event.new_path, event.new_standby_path)));
 }
 
 // Returns the number of the last event that can belong to the selected failure, or "" for no limit.
@@ -81,7 +83,7 @@ export async function fetchPreemptions(selection, filter, pageToken, rowCount, s
     return { events: [], next_page_token: "" };
   }
   const { events: [last = failure] } =
-    await fetchEvents({ ...newest, cause: failure.cause, page_token: await fetchLastNumber(selection, signal) }, signal);
+    await fetchHits({ ...selection, failure, causes: [failure.cause] }, {}, "", 1, signal);
   return fetchEvents({
     cause: "PREEMPTION", ...filter, newest_first: true, page_size: rowCount, page_token: pageToken,
     since: addMillis(failure.time, -PREEMPTION_MARGIN_MILLIS), until: addMillis(last.time, PREEMPTION_MARGIN_MILLIS),
