@@ -259,13 +259,7 @@ class TableLimitTest {
     cluster.setLinkState(0, LinkState.DOWN);
     cluster.advanceMillis(100);
     learnLimit(getInventory().findSwitch(fullId), kind, getBookedCount(fullId, kind) - 1);
-    cluster.advanceMillis(4000);
-    long revision = cluster.getState().findRecord("r0").revision();
-    cluster.advanceMillis(15_000);
-    assertEquals(revision, cluster.getState().findRecord("r0").revision());
-    cluster.confirmsIngress = true;
-    cluster.advanceMillis(1000);
-    assertEquals("c", getTransitSwitch("r0"));
+    assertPathReturnsOnlyAfterConfirmation();
   }
 
   /** OUTAGE-481: the shared egress rules need no entry, but the source confirms slowly. */
@@ -276,6 +270,10 @@ class TableLimitTest {
     learnLimit(getInventory().findSwitch("d"), getBookedCount("d", TableKind.RULES) - 1);
     cluster.confirmsIngress = false;
     cluster.setLinkState(0, LinkState.DOWN);
+    assertPathReturnsOnlyAfterConfirmation();
+  }
+
+  private void assertPathReturnsOnlyAfterConfirmation() {
     cluster.advanceMillis(4000);
     long revision = cluster.getState().findRecord("r0").revision();
     cluster.advanceMillis(15_000);

@@ -28,6 +28,8 @@ public final class LabelFilters {
   private LabelFilters() {}
 
   /**
+   * Returns the filters for the foreign rules among {@code listedRules}.
+   *
    * @param isLinkPort must include each port on which the packets of a path can arrive
    * @param isRestrictedPort selects the ports that a portless reservation may exclude
    */
