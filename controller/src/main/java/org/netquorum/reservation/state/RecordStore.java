@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +49,9 @@ final class RecordStore {
   final EgressIndex egresses;
   final TenantIndex tenantIndex;
   final SharedRuleStore sharedRules;
+
+  /** A field, since a method reference in {@link #replaceRecord} would allocate per change. */
+  private final Predicate<EncodedRecord> drainTest = this::crossesDrain;
 
   final ReservationIndex index;
 
@@ -366,7 +370,7 @@ final class RecordStore {
    * allocates and releases the labels and the shared rules.
    */
   void replaceRecord(int slot, @Nullable EncodedRecord before, @Nullable EncodedRecord after) {
-    index.replaceRecord(slot, before, after, this::crossesDrain);
+    index.replaceRecord(slot, before, after, drainTest);
     replaceUnindexed(slot, before, after);
     if (listener != null) {
       listener.onRecordReplaced(before, after);
