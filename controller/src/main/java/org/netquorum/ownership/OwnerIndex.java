@@ -16,8 +16,21 @@ final class OwnerIndex {
   static final class Share {
     final BitSet switches = new BitSet();
 
-    /** The last log entry that added a switch. */
+    /**
+     * The last log entry that added one of {@link #switches}. A switch that has left does not
+     * count: a process that skips its assignment through a snapshot never reports that takeover.
+     */
     long assignedIndex;
+
+    /** A switch that this entry added, or -1. */
+    private int newestSwitchIndex = -1;
+
+    private void recordAssignment(int switchIndex, long logIndex) {
+      if (logIndex >= assignedIndex) {
+        assignedIndex = logIndex;
+        newestSwitchIndex = switchIndex;
+      }
+    }
   }
 
   private record OwnerProcess(int controllerId, long incarnation) {}
@@ -48,7 +61,7 @@ final class OwnerIndex {
       changedSwitches.clear();
       changedSwitches.set(0, switchCount);
     }
-    sharesByProcess.values().forEach(share -> share.switches.andNot(changedSwitches));
+    sharesByProcess.values().forEach(this::removeChangedSwitches);
     sharesByProcess.values().removeIf(share -> share.switches.isEmpty());
     changedSwitches.stream().forEach(switchIndex -> addSwitch(inventory, switchIndex));
     changedSwitches.clear();
@@ -67,6 +80,15 @@ final class OwnerIndex {
     return result;
   }
 
+  private void removeChangedSwitches(Share share) {
+    share.switches.andNot(changedSwitches);
+    if (changedSwitches.get(share.newestSwitchIndex)) {
+      share.assignedIndex = 0;
+      share.switches.stream()
+          .forEach(index -> share.recordAssignment(index, owners.getOwner(index).index()));
+    }
+  }
+
   private void addSwitch(Inventory inventory, int switchIndex) {
     Owner owner = owners.getOwner(switchIndex);
     if (owner.epoch() > owners.findReplacedOwner(inventory, switchIndex).epoch()) {
@@ -74,7 +96,7 @@ final class OwnerIndex {
           sharesByProcess.computeIfAbsent(
               new OwnerProcess(owner.controllerId(), owner.incarnation()), _ -> new Share());
       share.switches.set(switchIndex);
-      share.assignedIndex = Math.max(share.assignedIndex, owner.index());
+      share.recordAssignment(switchIndex, owner.index());
     }
   }
 }

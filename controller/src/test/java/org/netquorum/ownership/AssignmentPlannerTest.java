@@ -119,6 +119,29 @@ class AssignmentPlannerTest {
     assertEquals(300, countSwitchesOfSecondRegion());
   }
 
+  /** OUTAGE-920. */
+  @Test
+  void controllerThatSkipsAnAssignmentThroughASnapshotStillGetsSwitches() {
+    failAndReturnSecondRegion();
+    applyRounds(1);
+    setLoad(1, ControllerLoad.newBuilder().setTakeoverIndex(roundCount));
+    long reportedIndex = roundCount;
+    applyRounds(1);
+    assertEquals(300, countSwitchesOfSecondRegion());
+
+    // The second batch loses its connections and leaves, so the region's snapshot lacks it.
+    List<ControllerStatus> region = statuses.subList(REGION_SIZE, 2 * REGION_SIZE);
+    IntStream.range(0, SWITCH_COUNT)
+        .filter(index -> owners.getOwner(index).index() > reportedIndex)
+        .forEach(index -> region.forEach(status -> status.connectedSwitches().clear(index)));
+    long skippedIndex = roundCount;
+    applyRounds(20);
+    assertTrue(
+        IntStream.range(0, SWITCH_COUNT)
+            .noneMatch(index -> owners.getOwner(index).index() == skippedIndex));
+    assertTrue(countSwitchesOfSecondRegion() > 250);
+  }
+
   @Test
   void rebalancingMovesOneBatchPerThirtySecondsWhileCommitsAreLate() {
     failAndReturnSecondRegion();
