@@ -4,9 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.netquorum.model.ExpectedFailures;
 import org.netquorum.southbound.openflow.ControllerMessage;
 import org.netquorum.southbound.openflow.Role;
 
@@ -63,5 +66,40 @@ class TakeoverWorkTest {
     standby.scheduler.setPaused(false);
     fixture.events.runFor(3000);
     assertFalse(messages.stream().anyMatch(ControllerMessage.WriteMarker.class::isInstance));
+  }
+
+  /** The view waits for that task. Its allocations measure its work without a clock. */
+  @Test
+  void taskThatComparesAListingDoesNotGrowWithTheReservations() {
+    long smallBytes = measureComparisonBytes(100);
+    long largeBytes = measureComparisonBytes(1000);
+    ExpectedFailures.expectFailure(
+        "OUTAGE-7",
+        "largeBytes is",
+        () -> assertTrue(largeBytes < 2 * smallBytes, "largeBytes is " + largeBytes));
+  }
+
+  /** Returns the allocations of the task in which a new owner compares the rules of an ingress. */
+  private long measureComparisonBytes(int reservationCount) {
+    while (fixture.records.size() < reservationCount) {
+      fixture.reserve(null, 1, 0, 1);
+    }
+    fixture.assignOwner(0, 1);
+    fixture.events.runFor(3000);
+    successor.attachedSwitches.clear();
+    fixture.assignOwner(0, successor.id);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long[] taskStartBytes = {0};
+    assertTrue(
+        fixture.events.runUntil(
+            3000,
+            () -> {
+              if (successor.attachedSwitches.contains(0)) {
+                return true;
+              }
+              taskStartBytes[0] = threads.getCurrentThreadAllocatedBytes();
+              return false;
+            }));
+    return threads.getCurrentThreadAllocatedBytes() - taskStartBytes[0];
   }
 }
