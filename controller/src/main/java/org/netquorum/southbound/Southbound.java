@@ -65,6 +65,7 @@ public final class Southbound {
   private final HopExchange hopExchange;
   private final LinkProbes linkProbes;
   private final ReplicatedLog log;
+  private final OwnerTable owners;
 
   /** {@code hopChannel} must be bound to the thread of {@code switchScheduler}. */
   public Southbound(
@@ -91,6 +92,7 @@ public final class Southbound {
     this.logScheduler = logScheduler;
     this.switchScheduler = switchScheduler;
     this.log = log;
+    this.owners = owners;
     Executor toStateThread = new ThreadHandoff(switchScheduler, logScheduler);
     // A batch is one task, so no rule is written for a part of a change.
     TimeSlicedExecutor batches = new TimeSlicedExecutor(switchScheduler);
@@ -180,6 +182,7 @@ public final class Southbound {
       sessions.start();
     });
     logScheduler.execute(() -> {
+      owners.addListener(changed -> linkProbes.recordOwnerChanges(changed, logScheduler.getNanos()));
       feed.start();
       logScheduler.repeat(
           LEADER_POLL_NANOS,

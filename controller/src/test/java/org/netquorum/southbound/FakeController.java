@@ -30,6 +30,7 @@ import org.netquorum.model.LegRole;
 import org.netquorum.model.Member;
 import org.netquorum.model.Owner;
 import org.netquorum.model.OwnerTable;
+import org.netquorum.model.ProbeResult;
 import org.netquorum.model.PathVersion;
 import org.netquorum.model.PortCounters;
 import org.netquorum.model.PortGates;
@@ -99,6 +100,7 @@ public final class FakeController
   /** The switches whose listings were compared with their expected rules, in that order. */
   final List<Integer> attachedSwitches = new ArrayList<>();
 
+  ProbeResult reportedProbeResult = ProbeResult.UNPREPARED;
   int recordScanCount;
   boolean failsReservationReads;
   boolean pollsLoad;
@@ -116,7 +118,7 @@ public final class FakeController
   private final TreeMap<Long, List<Runnable>> visibilityWaits = new TreeMap<>();
   private Inventory inventory = Inventory.EMPTY;
   private ReservationTable.Listener tableListener;
-  private Consumer<int[]> ownerListener;
+  private Consumer<int[]> ownerListener = _ -> {};
   private Receiver receiver;
   private ReplicatedLog.Listener logListener;
   private PortGates gates = PortGates.NONE;
@@ -393,7 +395,7 @@ public final class FakeController
 
   @Override
   public void addListener(Consumer<int[]> listener) {
-    ownerListener = listener;
+    ownerListener = ownerListener.andThen(listener);
   }
 
   @Override
@@ -506,6 +508,11 @@ public final class FakeController
             .sorted()
             .toArray();
     observations.add("ports " + switchIndex + " epoch " + epoch + " " + Arrays.toString(upPorts));
+  }
+
+  @Override
+  public ProbeResult getReportedProbeResult(int directedLink) {
+    return reportedProbeResult;
   }
 
   @Override

@@ -16,6 +16,7 @@ public final class LinkProbes {
   final ProbeScheduler scheduler;
   final Supplier<Inventory> inventory;
   final SwitchObserver observer;
+  final OwnerChangeSeries ownerChanges = new OwnerChangeSeries(PortProber.MAX_FIRST_PROBE_NANOS);
 
   /** By directed link. */
   private @Nullable PortProber[] probers = new PortProber[0];
@@ -31,6 +32,13 @@ public final class LinkProbes {
   public void start() {
     observer.setProbeResults(this::getResult, this::onProbeFailure);
     scheduler.start();
+  }
+
+  /** State thread only, before the changes are handed to the switch thread. */
+  public void recordOwnerChanges(int[] switchIndexes, long nowNanos) {
+    for (int switchIndex : switchIndexes) {
+      ownerChanges.recordChange(switchIndex, nowNanos);
+    }
   }
 
   /** Returns whether the port has a link whose probes return from the right port. */

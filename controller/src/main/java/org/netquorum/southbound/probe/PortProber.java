@@ -32,7 +32,8 @@ final class PortProber extends ProbeScheduler.Task {
 
   /**
    * A new owner checks a verified link after a delay in this range, when its takeover is complete.
-   * With the period, that is at most a minute after the previous owner's last probe.
+   * A series of owners shares one delay, so with the period the check comes at most a minute after
+   * the last probe.
    */
   private static final int MIN_INHERITED_DELAY_MILLIS = 1000;
 
@@ -40,6 +41,10 @@ final class PortProber extends ProbeScheduler.Task {
 
   /** An older result is checked at once, since a cable may have been moved unnoticed. */
   private static final long MAX_INHERITED_AGE_NANOS = 5000 * MILLISECOND_NANOS;
+
+  /** From an owner change; after a longer takeover, the inherited result is too old. */
+  static final long MAX_FIRST_PROBE_NANOS =
+      MAX_INHERITED_AGE_NANOS + MAX_INHERITED_DELAY_MILLIS * MILLISECOND_NANOS;
 
   /** How long late switches delay the verdict on lost probes; the far one may also have failed. */
   private static final long OVERLOAD_TIMEOUT_NANOS = 5000 * MILLISECOND_NANOS;
@@ -189,9 +194,10 @@ final class PortProber extends ProbeScheduler.Task {
       hasInheritedMaxMtu = result.mtuBytes() == PathOverhead.MAX_MTU_BYTES;
       priority = Priority.BACKGROUND;
       // The ports of one switch get the same delay, so that their probes share a write.
+      int delayMillis =
+          selectDelayMillis(switchIndex, MIN_INHERITED_DELAY_MILLIS, MAX_INHERITED_DELAY_MILLIS);
       scheduleStep(
-          priority,
-          selectDelayMillis(switchIndex, MIN_INHERITED_DELAY_MILLIS, MAX_INHERITED_DELAY_MILLIS));
+          priority, Math.max(0, delayMillis - probes.ownerChanges.getDurationMillis(switchIndex)));
     } else {
       setCarrier(isUp);
     }
