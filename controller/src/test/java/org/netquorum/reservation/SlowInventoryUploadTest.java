@@ -1,6 +1,7 @@
 package org.netquorum.reservation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.reservation.ScriptedCluster.createTopology;
 
@@ -64,6 +65,24 @@ class SlowInventoryUploadTest {
         "OUTAGE-51",
         "delayMillis is",
         () -> chunksFollowTheThroughput(62, 256 << 10, 0, 2000, 12_000));
+  }
+
+  /** OUTAGE-923. Each change of leader loses the chunk in flight, as this timeout does. */
+  @Test
+  void uploadSurvivesTheLossOfOneCopyOfManyChunks() {
+    var reply = startUpload();
+    for (int chunkCount = 0; !reply.isDone(); chunkCount++) {
+      if (chunkCount < 6) {
+        cluster.withheldProposals.clear();
+        while (cluster.withheldProposals.isEmpty()) {
+          cluster.advanceMillis(100);
+          assertFalse(reply.isDone(), reply::toString);
+        }
+      }
+      cluster.commit(cluster.withheldProposals.removeFirst());
+      cluster.advanceMillis(1);
+    }
+    assertEquals(20_001, reply.resultNow().inventory().getPresentLinkCount());
   }
 
   private CompletableFuture<InventoryUpdate> startUpload() {

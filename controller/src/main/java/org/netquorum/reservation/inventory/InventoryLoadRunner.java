@@ -121,9 +121,9 @@ final class InventoryLoadRunner {
     startAttempt(load);
   }
 
-  /** Counts an attempt, and returns false after failing {@code load} if it has none left. */
-  private boolean tryCountAttempt(InventoryLoad load) {
-    if (++load.attemptCount > MAX_ATTEMPTS) {
+  /** Returns false after failing {@code load} if {@code attemptCount} exceeds the limit. */
+  private boolean checkAttemptCount(InventoryLoad load, int attemptCount) {
+    if (attemptCount > MAX_ATTEMPTS) {
       load.fail(
           log.isReady()
               ? new ApiException(
@@ -141,7 +141,7 @@ final class InventoryLoadRunner {
     load.awaitedChunk = null;
     load.detourPlans.clear();
     load.releasedIds = List.of();
-    if (!tryCountAttempt(load)) {
+    if (!checkAttemptCount(load, ++load.attemptCount)) {
       return;
     }
     CompletableFuture<Inventory> base = new CompletableFuture<>();
@@ -311,6 +311,9 @@ final class InventoryLoadRunner {
     private final InventoryLoad load;
     private final InventoryChunk chunk;
 
+    /** Limited per chunk, since a long upload can meet several changes of leader. */
+    private int copyCount = 1;
+
     ProposedChunk(InventoryLoad load, InventoryChunk chunk) {
       this.load = load;
       this.chunk = chunk;
@@ -341,7 +344,7 @@ final class InventoryLoadRunner {
     /** If both copies are decided, the second is a conflict, which at worst restarts the upload. */
     @Override
     public void onLost() {
-      if (tryCountAttempt(load)) {
+      if (checkAttemptCount(load, ++copyCount)) {
         sendChunk();
       }
     }
