@@ -21,3 +21,5 @@ and aims at 60 ms. It sends larger chunks only to finish within 45 s. In the scr
 **What remains.** The deadline takes precedence, since the load would otherwise never succeed; `uploadThatNeedsTheWholeLink*` is an expected failure. And the chunk that exhausts a shaper's burst is sized for the faster link that the burst imitates.
 
 **Cost.** A large load takes about five more commits, and longer on a slow link.
+
+**Why no size fixes the remainder.** In that test, the data alone takes over 40 s. Chunks that queue for under 0.5 s add over 80 commits of 0.3 s, in which the link idles. A fix needs several chunks in flight, or compression; neither was built.

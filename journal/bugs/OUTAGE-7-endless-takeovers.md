@@ -29,3 +29,6 @@ The stale view at the start of `bench`'s workload was [OUTAGE-290](OUTAGE-290-me
 
 With these fixed, three controllers and the emulator shared 5 cores of a host with a load average of 60. After a restart, 936 switches were rebalanced in 135 rounds, and none moved back.
 A run of 150 s at 2,000 requests/s then had a stale view in its first 25 s, presumably while the JVMs compiled, and once more when 21 watchers started. That run had no flight recording, so neither cause is confirmed.
+
+**Expected failure.** `TakeoverWorkTest.taskThatComparesAListingDoesNotGrowWithTheReservations` shows why a large takeover blocks the view: `RuleTable.attach` is one task.
+It allocates 0.7 MB for 100 reservations and 4.8 MB for 1,000. Slicing it was not tried, since changes of the desired rules would then meet a half-attached table. The stale view under load still has no test.
