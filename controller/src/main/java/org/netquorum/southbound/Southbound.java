@@ -182,7 +182,8 @@ public final class Southbound {
       sessions.start();
     });
     logScheduler.execute(() -> {
-      owners.addListener(changed -> linkProbes.recordOwnerChanges(changed, logScheduler.getNanos()));
+      owners.addListener(
+          changed -> linkProbes.recordOwnerChanges(changed, logScheduler.getNanos()));
       feed.start();
       logScheduler.repeat(
           LEADER_POLL_NANOS,

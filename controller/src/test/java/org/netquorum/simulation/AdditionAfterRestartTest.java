@@ -56,7 +56,9 @@ class AdditionAfterRestartTest {
       founder.startProcess();
     }
     deployment.runUntil(
-        10_000, "the founders are ready", () -> founders.stream().allMatch(ControllerHost::isReady));
+        10_000,
+        "the founders are ready",
+        () -> founders.stream().allMatch(ControllerHost::isReady));
 
     for (ControllerHost spare : spares) {
       deployment.getEvents().runFor(random.nextInt(1000));
