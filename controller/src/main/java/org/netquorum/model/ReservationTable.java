@@ -103,11 +103,6 @@ public interface ReservationTable extends IsolationState {
     return true;
   }
 
-  /** Returns whether an eighth of the link's capacity is free. Any thread. */
-  default boolean hasSpareBandwidth(int directedLink) {
-    return true;
-  }
-
   /** Returns a number above the revisions from before the last break in the history. Any thread. */
   default long getRecoverySequence() {
     return 0;

@@ -40,7 +40,6 @@ import org.netquorum.southbound.feed.RuleFeed;
 import org.netquorum.southbound.feed.SwitchSelection;
 import org.netquorum.southbound.openflow.SwitchConnection;
 import org.netquorum.southbound.probe.LinkProbes;
-import org.netquorum.southbound.rules.ConfirmationDeferrals;
 import org.netquorum.southbound.rules.RuleContext;
 import org.netquorum.southbound.rules.SwitchoverIndex;
 import org.netquorum.southbound.session.DuplicateDetector;
@@ -103,11 +102,10 @@ public final class Southbound {
                 switchScheduler.execute(() -> batches.execute(batch, /* isForeground= */ true)));
     hopExchange = new HopExchange(switchScheduler, hopChannel, owners, log.getLocalId(), health);
     linkProbes = new LinkProbes(switchScheduler, reservations::getInventory, observer);
-    TimeSlicedExecutor ruleTasks = new TimeSlicedExecutor(switchScheduler);
     RuleContext ruleContext =
         new RuleContext(
             switchScheduler,
-            ruleTasks,
+            new TimeSlicedExecutor(switchScheduler),
             reservations::getInventory,
             owners::getFirstMeterId,
             owners::getLowestMeterId,
@@ -117,8 +115,6 @@ public final class Southbound {
             meterBurst,
             new HopConfirmationTracker(switchScheduler, hopExchange, owners),
             hopExchange,
-            new ConfirmationDeferrals(
-                switchScheduler, ruleTasks, linkStates, reservations::hasSpareBandwidth),
             (slot, role, revision) ->
                 toStateThread.execute(
                     () -> installListener.onIngressConfirmed(slot, role, revision)),

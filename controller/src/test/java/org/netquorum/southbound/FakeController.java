@@ -67,7 +67,6 @@ public final class FakeController
   final PausableScheduler scheduler;
   final Southbound southbound;
   final FakeLinkStates linkStates = new FakeLinkStates();
-  final Set<Integer> fullLinks = new HashSet<>();
   final Set<Integer> connectedSwitches = new HashSet<>();
 
   /** The observer calls other than {@link #onVerified}, as text. */
@@ -381,11 +380,6 @@ public final class FakeController
   @Override
   public void addListener(ReplicatedLog.Listener listener) {
     logListener = listener;
-  }
-
-  @Override
-  public boolean hasSpareBandwidth(int directedLink) {
-    return !fullLinks.contains(directedLink);
   }
 
   @Override

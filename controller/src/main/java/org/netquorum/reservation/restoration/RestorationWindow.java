@@ -19,17 +19,15 @@ final class RestorationWindow {
   /** The shares of the log and the switches, which divide the base size of the cluster. */
   enum Pace {
     /** For records that carry no traffic. The target is above a commit across a continent. */
-    URGENT(1, 3, 100_000_000L, MAX_DEFERRAL_NANOS),
+    URGENT(1, 3, 100_000_000L),
     /** For the others, which yield to those and to the clients' writes. */
-    BACKGROUND(8, 16, 50_000_000L, 0);
+    BACKGROUND(8, 16, 50_000_000L);
 
     private final int unconfirmedDivisor;
     private final int undecidedDivisor;
     private final long commitTargetNanos;
-    private final long deferralNanos;
 
-    Pace(int unconfirmedDivisor, int undecidedDivisor, long commitTargetNanos, long deferralNanos) {
-      this.deferralNanos = deferralNanos;
+    Pace(int unconfirmedDivisor, int undecidedDivisor, long commitTargetNanos) {
       this.unconfirmedDivisor = unconfirmedDivisor;
       this.undecidedDivisor = undecidedDivisor;
       this.commitTargetNanos = commitTargetNanos;
@@ -45,9 +43,6 @@ final class RestorationWindow {
   /** Switches install in parallel, so the window of a large network grows with their number. */
   private static final int SWITCHES_PER_ENTRY = 4;
 
-  /** An ingress owner defers the confirmations of a mass restoration for up to this time. */
-  private static final long MAX_DEFERRAL_NANOS = 1_200_000_000L;
-
   /** Keeps an unreachable switch from occupying the window. */
   private static final long INSTALL_TIMEOUT_NANOS = WorkScheduler.MAX_DELAY_NANOS;
 
@@ -55,7 +50,6 @@ final class RestorationWindow {
   private final Scheduler scheduler;
   private final Supplier<FlowCacheLag> flowCacheLag;
   private final IntSupplier controllerCount;
-  private final Pace pace;
   private final InFlightWindow window;
   private final CommitWindow commits;
 
@@ -75,7 +69,6 @@ final class RestorationWindow {
     this.scheduler = scheduler;
     this.flowCacheLag = flowCacheLag;
     this.controllerCount = controllerCount;
-    this.pace = pace;
     window = new InFlightWindow(() -> computeBaseSize(pace.unconfirmedDivisor));
     commits =
         new CommitWindow(
@@ -153,10 +146,8 @@ final class RestorationWindow {
     if (installationsBySlot.isEmpty() || !installationsBySlot.containsKey(slot)) {
       return false;
     }
-    long proposalNanos = installationsBySlot.remove(slot);
-    long nowNanos = scheduler.getNanos();
-    long deferralNanos = Math.min(pace.deferralNanos, nowNanos - proposalNanos);
-    window.recordEnd(proposalNanos, nowNanos, isCompleted, getLagNanos(slot) + deferralNanos);
+    window.recordEnd(
+        installationsBySlot.remove(slot), scheduler.getNanos(), isCompleted, getLagNanos(slot));
     return true;
   }
 

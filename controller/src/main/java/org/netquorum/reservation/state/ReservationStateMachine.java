@@ -86,13 +86,6 @@ public final class ReservationStateMachine implements StateMachine, ReservationT
   }
 
   @Override
-  public boolean hasSpareBandwidth(int directedLink) {
-    LinkBookings bookings = getBookings();
-    return 8 * bookings.getFreeMbps(directedLink)
-        >= bookings.getInventory().getCapacityMbps(directedLink);
-  }
-
-  @Override
   public int getPathRuleCount(int switchIndex) {
     return getBookings().getTables().getPathEntryCount(switchIndex, TableKind.RULES);
   }

@@ -28,11 +28,6 @@ public final class RevalidationTracker {
     return lastChangeNumber;
   }
 
-  /** As {@link #recordChange}, but only a later call requests the evidence of its revalidation. */
-  public long recordDeferredChange() {
-    return ++lastChangeNumber;
-  }
-
   public boolean isRevalidated(long changeNumber) {
     return changeNumber <= revalidatedNumber;
   }

@@ -14,7 +14,6 @@ import org.netquorum.model.ReservationRecord;
 import org.netquorum.runtime.PathStage;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker;
 import org.netquorum.southbound.confirmation.HopConfirmationTracker.HopStatus;
-import org.netquorum.southbound.confirmation.RevalidationTracker;
 import org.netquorum.southbound.openflow.ControllerMessage.AddMeter;
 import org.netquorum.southbound.openflow.ControllerMessage.AddRule;
 import org.netquorum.southbound.openflow.ControllerMessage.ModifyMeter;
@@ -76,9 +75,6 @@ final class IngressEntry extends RuleEntry {
 
   /** Whether the deletion of {@code installedRule} is in flight. */
   private boolean isDeleting;
-
-  /** The revision of the last sent rule if {@link ConfirmationDeferrals} applies to it, or 0. */
-  private long deferredRevision;
 
   /** Whether {@link ObsoleteRuleGuard} lists this entry. */
   private boolean isObsolete;
@@ -164,7 +160,6 @@ final class IngressEntry extends RuleEntry {
     super.reset();
     reportedLegs.clear();
     reportedPathRevision = 0;
-    deferredRevision = 0;
     meteredRecord = null;
     if (returnGuard != null) {
       returnGuard.reset();
@@ -282,30 +277,22 @@ final class IngressEntry extends RuleEntry {
   }
 
   private void confirmLegs(IngressState state, ReservationRecord record) {
+    InstallListener listener = getContext().installListener();
     for (Leg leg : record.legs()) {
       if (leg.confirmedRevision() != record.revision()
           && state.isReflected(record, leg)
           && reportedLegs.add(computeLegKey(record, leg.role().isStandby()))) {
         PathStage.WRITTEN.log(record.slot());
-        if (record.revision() == deferredRevision) {
-          deferReport(record.slot(), leg.role(), record.revision());
-        } else {
-          reportRevision(record.slot(), leg.role(), record.revision());
-        }
+        table
+            .getRevalidations()
+            .runAfterChange(
+                changeNumber,
+                () -> {
+                  PathStage.REVALIDATED.log(record.slot());
+                  listener.onIngressConfirmed(record.slot(), leg.role(), record.revision());
+                });
       }
     }
-  }
-
-  /** A new listing drops the report, and repeats it if the switch still reflects the revision. */
-  private void deferReport(int slot, LegRole role, long revision) {
-    RevalidationTracker revalidations = table.getRevalidations();
-    getContext()
-        .deferrals()
-        .deferTask(() -> {
-          if (table.isAttached() && revalidations.equals(table.getRevalidations())) {
-            reportRevision(slot, role, revision);
-          }
-        });
   }
 
   /**
@@ -363,12 +350,7 @@ final class IngressEntry extends RuleEntry {
     InstallListener listener = getContext().installListener();
     table
         .getRevalidations()
-        .runAfterChange(
-            changeNumber,
-            () -> {
-              PathStage.REVALIDATED.log(slot);
-              listener.onIngressConfirmed(slot, role, revision);
-            });
+        .runAfterChange(changeNumber, () -> listener.onIngressConfirmed(slot, role, revision));
   }
 
   private void updateSwitchover(IngressState state) {
@@ -515,7 +497,7 @@ final class IngressEntry extends RuleEntry {
 
   @Override
   boolean needsRevalidation(TableChange change) {
-    return change.step() != Step.METER && deferredRevision == 0;
+    return change.step() != Step.METER;
   }
 
   @Override
@@ -524,18 +506,7 @@ final class IngressEntry extends RuleEntry {
     if (change.command() instanceof ModifyMeter) {
       meteredRecord = IngressState.findUnreleased(records);
     }
-    deferredRevision = selectDeferredRevision(change);
     isDeleting = change.entryDelta() < 0 && getSupersededRule() == null;
-  }
-
-  /** The confirmation of a release on the same match must not wait, so that defers nothing. */
-  private long selectDeferredRevision(TableChange change) {
-    return records.size() == 1
-            && change.command() instanceof AddRule(FlowRule rule)
-            && !rule.isDropRule()
-            && getContext().deferrals().recordMove(records.getFirst())
-        ? records.getFirst().revision()
-        : 0;
   }
 
   @Override
@@ -547,8 +518,6 @@ final class IngressEntry extends RuleEntry {
       if (getInstalledRateKbps() != MeterTable.ABSENT) {
         recordRefill(getInstalledRateKbps(), add.burstKilobits());
       }
-    } else if (deferredRevision != 0) {
-      changeNumber = table.getRevalidations().recordDeferredChange();
     } else if (needsRevalidation(change)) {
       changeNumber = table.getRevalidations().recordChange();
     }

@@ -39,7 +39,6 @@ public record RuleContext(
     MeterBurst meterBurst,
     HopConfirmationTracker hopConfirmations,
     HopExchange hopExchange,
-    ConfirmationDeferrals deferrals,
     InstallListener installListener,
     LearnedLimits learnedLimits,
     IntPredicate isOverbooked,
