@@ -3,8 +3,8 @@ package org.netquorum.consensus.replica;
 import org.netquorum.consensus.Timing;
 
 /**
- * The time by which a busy or late log lengthens the interval between its batches. A batch costs
- * every controller messages, wake-ups and an fsync whatever its size (journal/peak-batching.md).
+ * The time by which a busy log lengthens the interval between its batches. A batch costs every
+ * controller messages, wake-ups and an fsync whatever its size (journal/peak-batching.md).
  */
 public final class BatchExtension {
   private static final long MAX_INTERVAL_NANOS = 12 * Timing.MILLISECOND;
@@ -15,15 +15,6 @@ public final class BatchExtension {
   /** The time constant of the average rate. */
   private static final long AVERAGING_NANOS = 4 * Timing.TICK_NANOS;
 
-  /** Entries that queue anyway wait for their batch up to this fraction of that delay. */
-  private static final int QUEUE_DELAY_DIVISOR = 8;
-
-  private static final long MAX_LATE_EXTENSION_NANOS = 24 * Timing.MILLISECOND;
-
-  private long sampledIndex;
-  private long sampleStartNanos;
-  private long lastQueueDelayNanos;
-  private long lateExtensionNanos;
   private long lastUpdateNanos;
   private long lastDeliveredBytes;
   private double bytesPerSecond;
@@ -31,7 +22,6 @@ public final class BatchExtension {
 
   BatchExtension(long nowNanos) {
     lastUpdateNanos = nowNanos;
-    sampleStartNanos = nowNanos;
   }
 
   /** Callable from any thread. */
@@ -48,30 +38,8 @@ public final class BatchExtension {
   }
 
   /**
-   * Times one entry after the other from its append until it is applied. Only two late entries in
-   * sequence count, since a single one may have waited for an election. Precedes {@link
-   * #updateRate} on each tick.
-   */
-  void updateQueueDelay(
-      long nowNanos, long lastIndex, long appliedIndex, long majorityRoundTripNanos) {
-    if (appliedIndex < Math.min(sampledIndex, lastIndex)) {
-      return;
-    }
-    long delayNanos = nowNanos - sampleStartNanos - majorityRoundTripNanos - Timing.TICK_NANOS;
-    lateExtensionNanos =
-        Math.clamp(
-            Math.min(delayNanos, lastQueueDelayNanos) / QUEUE_DELAY_DIVISOR,
-            0,
-            MAX_LATE_EXTENSION_NANOS);
-    lastQueueDelayNanos = delayNanos;
-    sampledIndex = lastIndex;
-    sampleStartNanos = nowNanos;
-  }
-
-  /**
    * The extended interval is proportional to the rate of {@code deliveredBytes}, a total. It is at
-   * most half of {@code majorityRoundTripNanos}, so a cluster in one region has no extension unless
-   * its entries are late.
+   * most half of {@code majorityRoundTripNanos}, so a cluster in one region has no extension.
    */
   void updateRate(
       long nowNanos, long deliveredBytes, long baseIntervalNanos, long majorityRoundTripNanos) {
@@ -83,6 +51,6 @@ public final class BatchExtension {
     lastDeliveredBytes = deliveredBytes;
     double load = Math.min(1, bytesPerSecond / BUSY_BYTES_PER_SECOND);
     long intervalNanos = Math.min((long) (load * MAX_INTERVAL_NANOS), majorityRoundTripNanos / 2);
-    extensionNanos = Math.max(lateExtensionNanos, intervalNanos - baseIntervalNanos);
+    extensionNanos = Math.max(0, intervalNanos - baseIntervalNanos);
   }
 }

@@ -95,8 +95,6 @@ public record Replica(
   /** Called on each tick. */
   public void updateBatchExtension() {
     long roundTripNanos = getMajorityRoundTripNanos();
-    batchExtension.updateQueueDelay(
-        getNanos(), log.getLastIndex(), commitTracker.getAppliedIndex(), roundTripNanos);
     batchExtension.updateRate(
         getNanos(),
         commitTracker.getDeliveredBytes(),

@@ -25,38 +25,6 @@ class BatchExtensionTest {
     }
   }
 
-  /** One entry is appended per tick, and applied {@code latencyMillis} later. */
-  private void applyFor(long durationMillis, long latencyMillis) {
-    for (long endNanos = nowNanos + durationMillis * MILLISECOND; nowNanos < endNanos; ) {
-      extension.updateQueueDelay(
-          nowNanos,
-          nowNanos / Timing.TICK_NANOS,
-          Math.floorDiv(nowNanos - latencyMillis * MILLISECOND, Timing.TICK_NANOS),
-          WAN_ROUND_TRIP_NANOS);
-      deliverFor(50, 200_000, WAN_ROUND_TRIP_NANOS);
-    }
-  }
-
-  @Test
-  void lateEntriesExtendTheIntervalByAnEighthOfTheirQueueDelay() {
-    applyFor(2000, 45);
-    assertEquals(0, extension.getNanos());
-    applyFor(2000, 200);
-    assertEquals(15 * MILLISECOND, extension.getNanos());
-    applyFor(5000, 1000);
-    assertEquals(24 * MILLISECOND, extension.getNanos());
-    applyFor(150, 45);
-    assertEquals(0, extension.getNanos());
-  }
-
-  @Test
-  void oneOutageCausesNoExtension() {
-    applyFor(2000, 45);
-    applyFor(1000, 2000);
-    applyFor(50, 45);
-    assertEquals(0, extension.getNanos());
-  }
-
   @Test
   void aThousandWritesPerSecondGetNoExtension() {
     deliverFor(5000, 200_000, WAN_ROUND_TRIP_NANOS);
