@@ -431,6 +431,20 @@ class WriteQueueTest {
     assertEquals(0, getQueuedCount());
   }
 
+  @Test
+  void takeoverExemptsNoWriteWhoseCommitWasLate() {
+    MovableOwners owners = new MovableOwners();
+    cluster.replicas.getFirst().manager.setOwners(owners);
+    cluster.advanceMillis(1);
+    owners.moveSwitch(cluster.getState().getInventory().findSwitch("d"));
+    owners.moveSwitch(cluster.getState().getInventory().findSwitch("e"));
+    cluster.leader.commitNanos = 300_000_000;
+    cluster.confirmsIngress = false;
+    submitBurst("c", "e");
+    cluster.advanceMillis(1000);
+    assertTrue(getQueuedCount() > 0);
+  }
+
   private static final class MovableOwners implements OwnerTable {
     private final List<Consumer<int[]>> listeners = new ArrayList<>();
 

@@ -32,6 +32,9 @@ final class WritePermit {
 
   private static final Limit NO_LIMIT = new Limit.None();
 
+  /** A write that has not been answered after this time is overdue. */
+  private static final long OVERDUE_NANOS = InFlightWindow.TARGET_LATENCY_NANOS / 2;
+
   private final WriteContext context;
   private final SwitchLimits switchLimits;
   private final RecentTakeovers takeovers;
@@ -48,6 +51,12 @@ final class WritePermit {
   private long flowCacheDelayNanos;
 
   private long nextPathTestAgeNanos;
+
+  /**
+   * Whether the commit alone has made the write overdue. The cluster is then saturated, and further
+   * writes in flight would only delay each other and the takeovers (journal/takeover-work.md).
+   */
+  private boolean isCommitLate;
 
   WritePermit(
       WriteContext context,
@@ -95,6 +104,9 @@ final class WritePermit {
    */
   void startInstallation(ReservationRecord record) {
     unconfirmedRecord = record;
+    isCommitLate =
+        limit instanceof Limit.Window(long entryNanos)
+            && context.stateThread().getNanos() - entryNanos > OVERDUE_NANOS;
     flowCacheDelayNanos = context.getFlowCacheLag(record.demand().source()).getDelayNanos(record);
     if (context.isUnreachable(record.demand().source())) {
       suspendSlot();
@@ -115,12 +127,12 @@ final class WritePermit {
    * that several writes share.
    */
   void checkProgress(long ageNanos, IntSet slotKeys) {
-    if (!(limit instanceof Limit.Window) || ageNanos <= InFlightWindow.TARGET_LATENCY_NANOS / 2) {
+    if (!(limit instanceof Limit.Window) || ageNanos <= OVERDUE_NANOS) {
       return;
     }
     // In an overload all writes are overdue, so the intervals between tests of their paths grow.
     boolean testsPath = unconfirmedRecord != null && ageNanos >= nextPathTestAgeNanos;
-    if (testsPath && (findAwaitedSwitch(context::isUnreachable) >= 0 || awaitsFailover())) {
+    if (testsPath && (findAwaitedSwitch(context::isUnreachable) >= 0 || (!isCommitLate && awaitsFailover()))) {
       releaseCommittedSlot();
     } else if (sharesSlot(slotKeys)) {
       suspendSlot();
@@ -129,19 +141,19 @@ final class WritePermit {
       moveToSwitchLimit(switchIndex ->
           switchLimits.hasBacklog(switchIndex)
               || (kind != Request.Kind.RELEASE && installsNoRules(switchIndex)));
-      if (limit instanceof Limit.Window && findAwaitedSwitch(takeovers::tryExemptWrite) >= 0) {
+      if (limit instanceof Limit.Window && !isCommitLate && findAwaitedSwitch(takeovers::tryExemptWrite) >= 0) {
         releaseCommittedSlot();
       }
     }
   }
 
   /**
-   * Counts the commit as a completion. In a mass takeover few writes are installed while they hold
+   * Counts a timely commit as a completion. In a mass takeover few writes are installed while they hold
    * a slot, and the window would otherwise shrink to its minimum although the log keeps up.
    */
   private void releaseCommittedSlot() {
     flowCacheDelayNanos = 0;
-    releaseLimit(/* isCompleted= */ true);
+    releaseLimit(/* isCompleted= */ !isCommitLate);
   }
 
   /** {@code isCompleted} is false for a write that proves no capacity of the cluster. */
