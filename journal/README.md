@@ -95,7 +95,8 @@ A last section "As built" holds the detailed rules, limits and timeouts at the c
 - [failure-simulation](failure-simulation.md): a simulation runs the real restoration on a copy of the state.
 - [restoration-scheduler](restoration-scheduler.md): one order for all moves, with windows that follow the commit latency.
 - [mass-preemption](mass-preemption.md): victims come from an index, and leave in steps.
-- [deferred-confirmations](deferred-confirmations.md): confirmations wait for the end of a mass restoration, without a measured gain.
+- [deferred-confirmations](deferred-confirmations.md): confirmations waited for the end of a mass restoration; removed, since it gained nothing.
+- [storm-and-partition-regressions](storm-and-partition-regressions.md): why writes were slow in the partition, and why paths stay on flapping links.
 
 ## Switches
 

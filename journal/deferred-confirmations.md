@@ -1,5 +1,7 @@
 # Confirmations wait for the end of a mass restoration
 
+**Removed.** It [gained nothing with 48 controllers](storm-and-partition-regressions.md) either. Commit c3d48ed5 has the code and its test.
+
 **Problem.** A restored path is a move and a confirmation. Traffic flows once the ingress has its rule; the confirmation only frees the old path. Yet it needs a loop end and two rounds at the switch, a decision of the leader, its application on every replica,
 and later the deletion of the old rules. All of that competed with the paths that were still broken.
 

@@ -46,7 +46,7 @@ The writes in a storm gain at the expense of the moves off flapping links, which
 **No required figure of this run is met.** The required ones come from another seed, whose spine had 19,000 paths. The spine's paths return sooner, and the worst run is less bad. The partition's ranges overlap, although the newer emulator's choice of controllers makes it easier.
 
 **Two things became worse.** A quarter to a half of the paths stay on flapping links for the whole storm, where 0.4.0 moved them all in its two good runs. So fewer moves complete in all, and the writes still take as long.
-And the writes that succeed in the partition take twice as long. Neither cause is established. The candidates are the [windows of restoration](restoration-scheduler.md), the [longer batches](write-cost.md) and the writes that [leave the window](takeover-work.md); none was timed alone at this size.
+And the writes that succeed in the partition take twice as long. A [later entry](storm-and-partition-regressions.md) traces both. The candidates are the [windows of restoration](restoration-scheduler.md), the [longer batches](write-cost.md) and the writes that [leave the window](takeover-work.md); none was timed alone at this size.
 
 [overloaded-leader.md](overloaded-leader.md) shows what limits this run. The same partition on [separate machines](where-the-time-goes.md) is in another entry.
 

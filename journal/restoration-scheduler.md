@@ -64,7 +64,7 @@ A fourth run, with the same scheduler, was worse: restored p99 16.5 s, installed
 
 In the third run, the log decided about 2,100 moves a second, both while 10,000 were undecided, at a commit latency of up to 5 s, and while only the background window was open, at 350 ms.
 The leader's admission thread ran for a tenth of that time, and waited for a processor for most of the rest. So the likely limit is that thread's share of a saturated machine, and no order can move 85,000 paths in 30 s at that rate.
-In this run the growing minimum of the urgent window gained no throughput, and raised the latency. It helps only if the latency has another cause, as in the first run. A limit of two bases is the next experiment.
+In this run the growing minimum of the urgent window gained no throughput, and raised the latency. It helps only if the latency has another cause, as in the first run. A limit of two bases, and wider windows for flapping links, [gained nothing](storm-and-partition-regressions.md).
 
 A minimum for moves off flapping links, of one base per 250 ms of commit latency, was built and dropped: it raised a write's latency in the simulated test to 666 ms, above that test's bound of 600.
 

@@ -64,6 +64,8 @@ The runs differ in the CPU time that the host withheld, and in [owner changes](p
 **What stands in the way.** The required 21% and 4% are missed. In the last run the load alone filled the machine, at an installed p50 of 0.9 s. The last of the takeovers ended 10 s after the cut, each after about 3.5 s, of which the two reads took 2.3 s.
 Meanwhile 570 to 5,400 of the 7,200 writes/s completed, and the queues shed the rest. The heal was followed by three elections in 4 s, and by 6 s with at most 1,500 writes/s.
 
+Since [later runs](storm-and-partition-regressions.md), only a write whose commit took under 250 ms is exempted or counts as a completion.
+
 **Costs.** A saturated switch thread with a backlog of rule tasks probes up to three times less often. For 4.8 s after a takeover, more writes can be in flight than the window allows.
 A clone with another generation is found up to 1 s later after a fencing. One with the same generation, among 1,000 new connections of an owner's switches, is found after up to 42 s.
 

@@ -35,6 +35,8 @@ The calm cluster takes 26 of about 29 usable cores, and eight times its requests
 
 ### Longer batches while entries are late
 
+**Removed**, since [no run showed a gain](storm-and-partition-regressions.md). Commit fe328dc5 has the code.
+
 The interval followed only the byte rate, and not at all in one region. A controller now times one entry after the other from its append to its application; two late ones in sequence extend the interval.
 On 8 controllers with 800 switches on 4 saturated cores, at 2,200 requests/s, a temporary patch alternated it in one cluster:
 

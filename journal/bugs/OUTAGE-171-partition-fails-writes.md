@@ -9,6 +9,8 @@ A saturated switch thread gave its rule tasks a few percent of its time. Writes 
 
 **Fix.** See [takeover-work.md](../takeover-work.md) and [paced-owner-changes.md](../paced-owner-changes.md). On one machine the failed share fell from 83% to 49%, and after the heal from 84% to 36%, in one run each. The aim was at most 21% and 4%.
 
+The writes that this let out of their window then [delayed all others](../storm-and-partition-regressions.md). They now stay while commits are late (`WriteQueueTest.takeoverExemptsNoWriteWhoseCommitWasLate`). 42 to 48% still fail.
+
 **Tests.** `TakeoverWorkTest`, `ComparisonQueueTest`, `TimeSlicedExecutorTest`, the cases of `WriteQueueTest` for fresh views and takeovers, and `RestorationSchedulingTest.unreachableLinkCausesNoVisitsOfConfirmedPaths`.
 `PartitionCpuShortageTest` asserts the remaining symptom on one simulated core, and its absence on eight.
 

@@ -132,7 +132,9 @@ final class WritePermit {
     }
     // In an overload all writes are overdue, so the intervals between tests of their paths grow.
     boolean testsPath = unconfirmedRecord != null && ageNanos >= nextPathTestAgeNanos;
-    if (testsPath && (findAwaitedSwitch(context::isUnreachable) >= 0 || (!isCommitLate && awaitsFailover()))) {
+    if (testsPath
+        && (findAwaitedSwitch(context::isUnreachable) >= 0
+            || (!isCommitLate && awaitsFailover()))) {
       releaseCommittedSlot();
     } else if (sharesSlot(slotKeys)) {
       suspendSlot();
@@ -141,15 +143,17 @@ final class WritePermit {
       moveToSwitchLimit(switchIndex ->
           switchLimits.hasBacklog(switchIndex)
               || (kind != Request.Kind.RELEASE && installsNoRules(switchIndex)));
-      if (limit instanceof Limit.Window && !isCommitLate && findAwaitedSwitch(takeovers::tryExemptWrite) >= 0) {
+      if (limit instanceof Limit.Window
+          && !isCommitLate
+          && findAwaitedSwitch(takeovers::tryExemptWrite) >= 0) {
         releaseCommittedSlot();
       }
     }
   }
 
   /**
-   * Counts a timely commit as a completion. In a mass takeover few writes are installed while they hold
-   * a slot, and the window would otherwise shrink to its minimum although the log keeps up.
+   * Counts a timely commit as a completion. In a mass takeover few writes are installed while they
+   * hold a slot, and the window would otherwise shrink to its minimum although the log keeps up.
    */
   private void releaseCommittedSlot() {
     flowCacheDelayNanos = 0;
