@@ -10,6 +10,8 @@
 A hold decides again about its victims as soon as a limit is learned; without that, the winner waited 6 s per full switch.
 That also covers a move that got stuck without any preemption.
 
+**The fix was incomplete.** It counted such a record with its new bandwidth. An independent model tester of the fix resized one: after a decrease the winner stayed `DOWN`, and after an increase it took 8 victims instead of 1. The record now counts with what it books on the link.
+
 **Test.** `StuckVictimTest`.
 
 **Cost.** A victim whose first detour is refused is interrupted, even if a second one exists. A preemption decodes each record that has a move in progress on its link once more.

@@ -4,8 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netquorum.api.Exclusions;
+import org.netquorum.api.ReservationServiceGrpc;
+import org.netquorum.api.ReservationState;
+import org.netquorum.api.ResizeRequest;
 import org.netquorum.api.Topology;
 
 /** OUTAGE-907. The only links of the victim's detours lead into full tables. */
@@ -38,6 +43,29 @@ class StuckVictimTest extends ThreeRouteFixture {
     assertEquals("gab", readPaths().get("gold"));
     deployment.getEvents().runFor(30_000);
     assertEquals("gab", readPaths().get("gold"));
+  }
+
+  /** The move of "bulk" is refused, and its earlier path keeps its 60 Mbit/s of a-b. */
+  @Test
+  void stuckMoveCountsWithTheBandwidthOfItsEarlierPath() {
+    List.of("a", "b", "d", "x").forEach(id -> topology.addNodesBuilder().setId(id));
+    addLink("a", "b", 100, 100);
+    addLink("b", "d", 1000, 100);
+    addLink("a", "x", 60, 500);
+    addLink("x", "d", 60, 500);
+    startCluster(/* seed= */ 1, topology.build());
+    reserve(createRequest("bulk", 60, 10_000).toBuilder().setDestination("d").setPriority(7).build());
+    limitTable("x", 0);
+    call(
+        ReservationServiceGrpc.getResizeMethod(),
+        ResizeRequest.newBuilder()
+            .setId("bulk")
+            .setBandwidthMbps(10)
+            .setExclude(Exclusions.newBuilder().addSwitches("b"))
+            .setWaitFor(ReservationState.COMMITTED)
+            .build());
+    deployment.getEvents().runFor(1_000);
+    reserve(createRequest("gold", 50, 100).toBuilder().setPriority(0).build());
   }
 
   private void addLink(String source, String target, long capacityMbps, long delayMicros) {

@@ -132,7 +132,10 @@ final class LinkVictims {
     }
     retiringMbps += sign * getBookedMbps(record, link);
     if (reservesLink(record, link, inventory, isOverbooked)) {
-      long bandwidthMbps = record.getBandwidthMbps();
+      long bandwidthMbps =
+          hasRefusedMove(record, inventory, isOverbooked)
+              ? getBookedMbps(record, link)
+              : record.getBandwidthMbps();
       retiringMbps -= sign * bandwidthMbps;
       reservedMbps[record.getPriority()] += sign * bandwidthMbps;
       LongSortedSet keys =
