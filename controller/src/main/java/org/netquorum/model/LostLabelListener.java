@@ -8,10 +8,8 @@ public interface LostLabelListener {
    * The switch has rules for the binding {@code labels}, which no record has, the oldest first. The
    * owner repeats the call, and deletes no rule, while {@link ReservationTable#awaitsLostLabels} is
    * true.
-   *
-   * @param outLinks the links on which it has shared rules that no path uses
    */
-  void onLostLabelsListed(int switchIndex, int[] labels, int[] outLinks);
+  void onLostLabelsListed(int switchIndex, int[] labels);
 
   /** The switch enforces {@code limit}. The owner repeats the call until that is logged. */
   default void onTrafficLimitEnforced(TrafficLimit limit) {}

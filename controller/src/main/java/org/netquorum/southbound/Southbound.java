@@ -143,9 +143,9 @@ public final class Southbound {
             new FencingReads(log, owners, logScheduler, toStateThread, toSwitchThread),
             flowCacheLag,
             reservations::awaitsLostLabels,
-            (switchIndex, labels, outLinks) ->
+            (switchIndex, labels) ->
                 toStateThread.execute(
-                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels, outLinks)),
+                    () -> lostLabelListener.onLostLabelsListed(switchIndex, labels)),
             new DuplicateDetector(switchScheduler, hopExchange, owners, log.getLocalId()),
             new OrphanRuleLimiter(ruleMemoryLimit::getMaxOrphanRuleCount),
             linkProbes);

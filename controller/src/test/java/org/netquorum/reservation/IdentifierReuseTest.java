@@ -298,7 +298,7 @@ class IdentifierReuseTest {
           .getLast()
           .manager
           .getLostLabelListener()
-          .onLostLabelsListed(switchIndex, lostLabels, new int[0]);
+          .onLostLabelsListed(switchIndex, lostLabels);
       cluster.advanceMillis(100);
     }
   }

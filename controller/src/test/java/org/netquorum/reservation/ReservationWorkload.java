@@ -160,7 +160,7 @@ final class ReservationWorkload implements Workload {
   private static void confirmIngresses(
       ReplicatedLog log, ReservationStateMachine state, ReservationManager manager) {
     for (int switchIndex = 0; switchIndex < state.getInventory().getSwitchCount(); switchIndex++) {
-      manager.getLostLabelListener().onLostLabelsListed(switchIndex, new int[0], new int[0]);
+      manager.getLostLabelListener().onLostLabelsListed(switchIndex, new int[0]);
     }
     for (ReservationRecord record : state.copyRecords().toList()) {
       if (!record.isConfirmed()

@@ -54,7 +54,8 @@ class StuckVictimTest extends ThreeRouteFixture {
     addLink("a", "x", 60, 500);
     addLink("x", "d", 60, 500);
     startCluster(/* seed= */ 1, topology.build());
-    reserve(createRequest("bulk", 60, 10_000).toBuilder().setDestination("d").setPriority(7).build());
+    reserve(
+        createRequest("bulk", 60, 10_000).toBuilder().setDestination("d").setPriority(7).build());
     limitTable("x", 0);
     call(
         ReservationServiceGrpc.getResizeMethod(),

@@ -153,7 +153,7 @@ public final class FakeController
             fixture::retire,
             fixture::setLearnedLimit,
             fixture::reinstallPath,
-            (switchIndex, labels, _) -> listedLostLabels.put(switchIndex, labels),
+            (switchIndex, labels) -> listedLostLabels.put(switchIndex, labels),
             gateReports::add,
             connectionListener,
             this,

@@ -28,7 +28,7 @@ public final class LostLabelProposer implements LostLabelListener {
   }
 
   @Override
-  public void onLostLabelsListed(int switchIndex, int[] labels, int[] outLinks) {
+  public void onLostLabelsListed(int switchIndex, int[] labels) {
     if (!state.awaitsLostLabels(switchIndex) || batchesBySwitch.containsKey(switchIndex)) {
       return;
     }

@@ -93,7 +93,8 @@ final class TableOccupancy {
       installedCount += sent.change.entryDelta();
       freedCount += sent.change.entryDelta() < 0 ? 1 : 0;
       if (sent.change.entryDelta() > 0) {
-        limit.onAccepted(installedCount);
+        // A deletion in flight may have made room for this addition.
+        limit.onAccepted(installedCount - inFlightDeletionCount);
       }
     }
   }

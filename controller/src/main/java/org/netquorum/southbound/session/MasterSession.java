@@ -392,8 +392,7 @@ final class MasterSession {
         // The rules are the only evidence of these labels, so they stay until the log has them.
         context
             .lostLabelListener()
-            .onLostLabelsListed(
-                owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()), new int[0]);
+            .onLostLabelsListed(owned.getIndex(), contents.findUnclaimedLabels(owned.getRules()));
         scheduleInState(READ_RETRY_NANOS, this::reconcileIfReady);
         return;
       }
