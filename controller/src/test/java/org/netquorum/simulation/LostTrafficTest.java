@@ -2,6 +2,7 @@ package org.netquorum.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.netquorum.model.ExpectedFailures.expectFailure;
@@ -187,6 +188,8 @@ class LostTrafficTest extends ThreeRouteFixture {
     reserve(createRequest("detour", "xb", 900, 100_000));
     assertEquals("xzb", readPaths().get("detour"));
     assertNull(findLimitRule());
+    reserve(createRequest("above", "xb", 1, 1000));
+    assertNotNull(findLimitRule());
   }
 
   @Test
