@@ -445,4 +445,17 @@ The older weakenings:
 | `check` | **Still gaps:** any earlier failure of `path` excuses a switchover, and it misses a false protected `NO_PATH` that needs a longer first path, and orphans that continue a standby path |
 | Spin | **Still a gap.** Run: the model refuses to combine a duplicate with resizing or a membership change |
 
-Each known issue has its line in the README. OUTAGE-7, OUTAGE-63 and TEST-2 have no test. Those of WRONG-39, SECURITY-6, SECURITY-9, SECURITY-616 and OUTAGE-610 assert a cause, not the symptom that users see.
+Each known issue has its line in the README. OUTAGE-63 and TEST-2 have no test. Those of WRONG-39, SECURITY-6, SECURITY-9, SECURITY-616 and OUTAGE-610 assert a cause, not the symptom that users see.
+
+## Review of 9745f90a to fe5ea25a
+
+A further independent model reviewer read these changes, and those of the previous reviewer, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `UnknownLabelTest` | **Less protection, justified by OUTAGE-881:** the priorities 42000 on a standard switch and 65000 became expected failures of SECURITY-23 |
+| `LostTrafficTest` | Justified by the limits, but nothing replaced the check of 1 Mbit/s above the bound. It now asserts that this request creates a limit |
+| `HistoryBreakTest` | Justified: exact meters replace the refusal |
+| `DeferredConfirmationTest`, two cases of `BatchExtensionTest` | Justified: deleted with their features |
+| `FullTableRecoveryTest`, `CompatibilityContract`, `MassPreemptionTest`, `IsolationContract`, `PreemptionPlanningTest`, `DatapathContract`, `TruthfulRefusals`, `SwitchProberTest` | Stricter |
+| The others | As strict, or only additions |

@@ -66,9 +66,33 @@ And the writes that succeed in the partition take twice as long. A [later entry]
 With this smaller spine, two of three runs meet the required restoration, and the writes in the storm match 0.3.0. **The partition is still worse than in 0.3.0, in every pair.**
 The newer `bench` saw no restoration at all in 0.3.0, whose own `bench` measured 8.5 s with another seed. I take that for an incompatibility with the old emulator, and did not trace it.
 
+## `benchmarks/standard-run 8301 --skip-audit`, on a later build
+
+fe5ea25a has the later bug fixes, and [lacks](storm-and-partition-regressions.md) the deferred confirmations and the longer late batches. This seed's busiest ingress needs 890 ms, so its restoration is not comparable with that of seed 7201.
+
+| | 77f92c15 | fe5ea25a | Required |
+|---|---|---|---|
+| Time that the cores waited for their host, s | 18, 5, 4 | 2, 5, 5 | |
+| `local up`, s | 42, 36, 34 | 42, 39, 39 | |
+| Preload, s | 26.4, 22.1, 23.0 | 22.4, 21.8, 22.4 | |
+| Calm: installed p50, ms | 120, 115, 119 | 116, 118, 116 | No worse |
+| Calm: installed p99, ms | 187, 154, 160 | 165, 168, 168 | No worse |
+| Restored p50 of 23,200 paths, ms | 1,240, 1,281, 1,138 | **1,328, 1,359, 1,359** | |
+| Restored p99, ms | 2,736, 2,988, 2,763 | 2,732, **3,109**, 2,867 | 3,000 |
+| Installed p99 during that failure, ms | 1,298, 1,251, 1,058 | 926, 1,150, 984 | |
+| Storm: installed p50, ms | 581, 356, 301 | 240, 245, 241 | |
+| Storm: installed p99, ms | 1,882, 2,040, 1,754 | 1,041, 1,007, 1,018 | |
+| 52,200 paths left the flapping links, p99, s | 6.0, 5.3, 5.6 | **7.8, 8.4, 8.3** | |
+| 20,000 writes/s: installed p50, ms | 1,518, 962, 887 | 990, 1,271, 1,028 | |
+| 20,000 writes/s: installed p99, ms | 3,471, 1,933, 1,829 | 2,361, 3,166, 2,505 | 3,400 |
+| Of those 220,000 requests, `OVERLOADED` | 1, 0, 0 | 0, **1**, 0 | None |
+
+The writes in a storm keep their gain. **The faster restoration of seed 7201 is absent, and the median path returns 10% later than in 0.4.0.** The seed or the removal of the deferred confirmations may be the cause: they were removed after runs with 48 controllers only.
+The next experiment is fe5ea25a against itself with that removal undone, on both seeds. The peak may be worse too: only the run of 0.4.0 that waited longest for its host is slower. No history was checked.
+
 ## Checks
 
-One further run of 444753f0, with seed 7204 and `CHECK=true`, passed `check` and the final audit. Its restored p99 was 12.1 s for 20,000 paths; 56% failed in the partition, and 39% after it.
+One further `scale-run` of 444753f0, with seed 7204 and `CHECK=true`, passed `check` and the final audit. Its restored p99 was 12.1 s for 20,000 paths; 56% failed in the partition, and 39% after it.
 The standard run of these commits has no such twin.
 
 Not run: 24 cores, rings and meshes, and `failure-scenario` at full size.
